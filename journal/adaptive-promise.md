@@ -65,6 +65,8 @@ raise the request, and their round trip takes four iterations. The rest was the 
 The last step works because a report waits behind the quorum reads that it would end, and any window is safe to state. It was measured with windows of 2, 4 and 8 times the shortest.
 Replies still missed their windows, so only the longest was kept; 64 shards then had 1.8% quorum reads. Announcing the window earlier from the node had gained nothing.
 
+At first, only heartbeats of the timer were sampled. Quorum reads preempt that timer, so the promises stayed long after the lag, which `f1-lag-ended` found.
+
 Raising the request at the first late heartbeat would save another 300 ms. It was not built: a leader that fails just after one delay would hold promises of 10 s.
 
 After a cut under that lag, a successor took 13.8 s, against 13.5 s by default (one trial each, before these changes). Both then have promises of 10 s.

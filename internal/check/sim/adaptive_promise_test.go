@@ -63,6 +63,10 @@ func (r replacementCase) checkReplacement(t *testing.T, timing raft.Timing) {
 	require.LessOrEqual(t, slices.Max(durations), r.limit)
 }
 
+type ignoredRead struct{}
+
+func (ignoredRead) CompleteRead(error) {}
+
 func losePower(_ *cluster, n *node) { n.endProcess(exitPowerLoss, never) }
 
 // failWithFollower applies inject to a follower if the shard tolerates two failures, and ends the leader.
@@ -108,6 +112,19 @@ func TestAdaptivePromiseBoundsTheWriteGap(t *testing.T) {
 			c.runFor(5 * time.Second)
 			c.endFaults()
 			c.runFor(5 * time.Second)
+			losePower(c, leader)
+		}},
+		"after lag, with quorum reads that preempt every heartbeat": {limit, func(c *cluster, leader *node) {
+			runWithQuorumReads := func() {
+				for range 500 {
+					leader.postTask(func() { _ = leader.process.replica.WaitForQuorumRead(ignoredRead{}) })
+					c.runFor(10 * time.Millisecond)
+				}
+			}
+			c.lagAllNodes(reportedLoopLag)
+			runWithQuorumReads()
+			c.endFaults()
+			runWithQuorumReads()
 			losePower(c, leader)
 		}},
 		"during lag": {15 * time.Second, func(c *cluster, leader *node) {

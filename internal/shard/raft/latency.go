@@ -96,6 +96,9 @@ type leaderLatency struct {
 
 // timeHeartbeat counts from the time at which the heartbeat was due, which includes a wait for the CPU.
 func (c *Core) timeHeartbeat() {
+	if c.now.Raw < c.leader.heartbeatTime { // A read has requested it. updatePromiseRequest has recorded the others.
+		c.leader.request.recordHeartbeat(0, &c.config.Timing)
+	}
 	if state := &c.leader.latency; !state.roundTrip.isRunning {
 		state.round, state.sendTime = c.leader.round, c.now.Raw
 		state.roundTrip.startOperation(min(c.leader.heartbeatTime, c.now.Raw))
