@@ -36,9 +36,8 @@ type tableSegment struct{ *shm.Segment }
 
 func (s tableSegment) GetBytes() []byte { return s.Data }
 
-// newSharedReadHost returns nil without a machine service. With one, the gateway answers a GET for a leader of its own
-// machine without waking it. That is off by default (supervisor.ServiceVariable), because it has not been through the chaos
-// scenarios. Turn it on only to measure or test it (journal/shared-memory-reads.md).
+// newSharedReadHost returns nil without a machine service. With one, the gateway answers reads for a leader of its own
+// machine without waking it (journal/shared-memory-reads.md).
 func (n *node) newSharedReadHost() replica.SharedReadHost {
 	if n.options.ServiceDirectory == "" {
 		return nil

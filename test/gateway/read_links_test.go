@@ -18,7 +18,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
-	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/sharedread"
@@ -57,7 +56,7 @@ func requireCard(t *testing.T, goClient *client.Client, expected string) {
 }
 
 func TestSharedRepliesEqualThoseOfTheNode(t *testing.T) {
-	t.Setenv(supervisor.ServiceVariable, "1")
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
 	leader := cluster.WaitForLeader(0)
 	node, local, remote := dialServer(t, leader.GetClientAddress()), dialMachineGateway(t, cluster, leader), dialMachineGateway(t, cluster, findFollower(cluster, leader))
@@ -87,7 +86,7 @@ func TestSharedRepliesEqualThoseOfTheNode(t *testing.T) {
 }
 
 func TestReadLinksOutlastFaultsOfTheLeadersGateway(t *testing.T) {
-	t.Setenv(supervisor.ServiceVariable, "1")
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileFast})
 	ctx, goClient := testcluster.NewContext(t), dialClient(t, cluster, nil)
 	for index, fault := range []faultapi.GatewayFaults{{IsPaused: true}, {IsKilled: true, IsHeld: true}, {IsCut: true}, {LoopLag: 300 * time.Millisecond}} {
@@ -106,7 +105,7 @@ func TestReadLinksOutlastFaultsOfTheLeadersGateway(t *testing.T) {
 // The isolated leader has published an expiry that its slow clock puts far in the future, so its gateway keeps
 // serving, as it would after a freeze of the whole machine.
 func TestReadLinksEndWithTheLeaseThatTheReaderTimes(t *testing.T) {
-	t.Setenv(supervisor.ServiceVariable, "1")
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Arguments: []string{"--read-mode", topology.ReadModeLease}})
 	ctx, goClient, leader := testcluster.NewContext(t), dialClient(t, cluster, nil), cluster.WaitForLeader(0)
 	local, remote, nodes := dialMachineGateway(t, cluster, leader), dialMachineGateway(t, cluster, findFollower(cluster, leader)), []topology.Node{leader}
@@ -128,7 +127,7 @@ func TestReadLinksEndWithTheLeaseThatTheReaderTimes(t *testing.T) {
 }
 
 func TestReadLinkRefusesBadInput(t *testing.T) {
-	t.Setenv(supervisor.ServiceVariable, "1")
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1, Profile: topology.ProfileDefault})
 	leader := cluster.WaitForLeader(0)
 	node, c := dialServer(t, leader.GetClientAddress()), dialMachineGateway(t, cluster, leader)
@@ -159,7 +158,7 @@ func TestReadLinkRefusesBadInput(t *testing.T) {
 }
 
 func TestReadLinksOfASecuredClusterNeedAUser(t *testing.T) {
-	t.Setenv(supervisor.ServiceVariable, "1")
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{UsesTLS: true, Profile: topology.ProfileDefault})
 	files, leader := adminapi.GetSecurityDirectory(cluster.Topology), cluster.WaitForLeader(0)
 	testcluster.RequireSuccess(t, "user", "add", "reader", "read-only", "--data-dir", string(cluster.Directory))

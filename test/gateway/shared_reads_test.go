@@ -74,7 +74,10 @@ func TestSharedReadsKeepOrderAndOutlastRestarts(t *testing.T) {
 	c.waitForSharedRead("GET card => nil")
 	c.runScript("GET card => nil\nSET card 1 => OK\nGET card => 1\nSET brief 2 PX 50 => OK")
 	testcluster.WaitForValue(t, "nil", func() string { return c.executeCommand("GET brief") })
-	require.False(t, c.usesSharedMemory("CLIENT LEASE OFF => [0 0 0 0]\nGET card => 1\nRESET => RESET"))
+	node := dialServer(t, leader.GetClientAddress())
+	expectedCount := node.readCounter("lease_reads")
+	c.runScript("CLIENT LEASE OFF => [0 0 0 0]\nGET card => 1\nRESET => RESET")
+	require.Equal(t, expectedCount, node.readCounter("lease_reads"))
 
 	load := startWorkload(t, false, func() *connection { return dialMachineGateway(t, cluster, leader) })
 	for range 3 {

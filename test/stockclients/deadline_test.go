@@ -26,6 +26,7 @@ func TestCallsEndAtTheirDeadline(t *testing.T) {
 	clocktest.WaitUntil(t, testcluster.Timeout, "every node has stopped", func() bool {
 		return !slices.ContainsFunc(cluster.Topology.Nodes, func(node topology.Node) bool { return !cluster.Faults.IsPaused(node) })
 	})
+	time.Sleep(cluster.Topology.Timing.ElectionTimeout) // A gateway answers reads until the lease of the paused leader ends.
 	var calls sync.WaitGroup
 	for _, c := range callers {
 		for expectedError, check := range map[string]func(context.Context, store) error{"": cards[0].checkRead, "outcome unknown": cards[0].checkDebit} {

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 func newTestOptions(t *testing.T) Options {
@@ -166,6 +167,7 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 // No node answers while all are paused, so the gap has a lower bound on any machine.
 func TestFailoverMeasuresTheGapOfAPausedShard(t *testing.T) {
 	options := newTestOptions(t)
+	options.Environment = append(options.Environment, supervisor.ServiceVariable+"=0") // A gateway would answer for the paused leader.
 	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused", "shard-paused"}
 	events := append(listFailoverEvents(time.Second), failoverEvent{name: "shard-paused", shardSteps: func(s *script) {
 		s.holdFault(1, markOutage(pauseProcess()), s.cluster.GetShardNodes(s.shard)...)

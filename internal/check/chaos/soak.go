@@ -142,7 +142,7 @@ func measureProcess(processID int) history.ResourceUsage {
 	if statusErr != nil || err != nil {
 		return history.ResourceUsage{}
 	}
-	return history.ResourceUsage{ProcessID: processID, MemorySize: int64(status.RssAnon), DescriptorCount: int64(descriptorCount)}
+	return history.ResourceUsage{ProcessID: processID, MemorySize: int64(status.RssAnon + status.RssShmem), DescriptorCount: int64(descriptorCount)}
 }
 
 // measureDirectory returns the bytes allocated to the files in directory, except those that are removed meanwhile.

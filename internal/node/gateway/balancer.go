@@ -49,7 +49,7 @@ type balancer struct {
 	isDraining   bool
 }
 
-func (b *balancer) recordIteration(_, lag time.Duration) {
+func (b *balancer) recordIteration(lag time.Duration) {
 	b.iterationCount++
 	b.busyDuration += lag
 }

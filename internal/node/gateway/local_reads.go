@@ -27,7 +27,7 @@ type localReads struct {
 	parser  server.SharedReadParser
 	sampler traffic.Sampler
 	reply   []byte
-	// These have had a reply during runQueue.
+	// These have had a reply in this iteration.
 	usedTables []*localTable
 	usedLinks  []*incomingLink
 }
@@ -63,7 +63,11 @@ func (l *localReads) addTable(table *localTable) {
 	l.tablesByShard[table.shard], l.tablesByToken[table.offer.Token] = table, table
 }
 
+// removeTable is idempotent. After the last worker it unmaps the table, which can free gigabytes and so takes too long for a loop.
 func (l *localReads) removeTable(table *localTable) {
+	if table.isRemoved {
+		return
+	}
 	if l.tablesByShard[table.shard] == table {
 		delete(l.tablesByShard, table.shard)
 	}
@@ -71,6 +75,9 @@ func (l *localReads) removeTable(table *localTable) {
 		delete(l.tablesByToken, table.offer.Token)
 	}
 	l.queue.RemoveReader(table.reader)
+	if table.isRemoved = true; table.workerCount.Add(-1) == 0 {
+		go table.closeMappings()
+	}
 }
 
 // readLocally reports whether it has queued r for the memory of a leader. That counts as being in a router.
@@ -134,7 +141,16 @@ func (l *localReads) runQueue() {
 		link.client.FinishCallback()
 	}
 	clear(l.usedLinks)
-	l.usedTables, l.usedLinks = l.usedTables[:0], l.usedLinks[:0]
+	l.usedLinks = l.usedLinks[:0]
+}
+
+// recordLatencies follows the writes of each iteration, with the lag of that iteration.
+func (l *localReads) recordLatencies(lag time.Duration) {
+	for _, table := range l.usedTables {
+		table.recordLatency(lag, table.immediateCount)
+		table.isUsed, table.immediateCount = false, 0
+	}
+	l.usedTables = l.usedTables[:0]
 }
 
 // getMaxSleep returns the time until the next runQueue is due.
@@ -174,10 +190,18 @@ func (l *localReads) finishRead(waiter *readWaiter, result *sharedread.Result) {
 // recordRead adds a read to the node's counters, its busiest keys and its serving intervals.
 func (l *localReads) recordRead(waiter *readWaiter, result *sharedread.Result) {
 	table := waiter.table
+	if !table.isUsed {
+		table.isUsed, l.usedTables = true, append(l.usedTables, table)
+	}
 	if result.IsQuorumRead {
 		table.usage.QuorumReadCount.Add(1)
-	} else if table.unreportedCount++; table.unreportedCount == 1 {
-		l.usedTables = append(l.usedTables, table)
+	} else {
+		table.unreportedCount++
+	}
+	if result.HoldTime == 0 {
+		table.immediateCount++
+	} else {
+		table.recordLatency(result.HoldTime, 1)
 	}
 	if waiter.link != nil {
 		l.linkReadCount++
@@ -185,7 +209,7 @@ func (l *localReads) recordRead(waiter *readWaiter, result *sharedread.Result) {
 	for _, key := range result.Keys {
 		if l.sampler.CountAccess() {
 			table.mutex.Lock()
-			table.usage.Keys.SampleKey(traffic.Read, key)
+			table.usage.Recorder.SampleKey(traffic.Read, key)
 			table.mutex.Unlock()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
@@ -17,6 +18,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
+// maxMappedTableCount tables take 80 TiB of the process's 128 TiB of addresses.
+const maxMappedTableCount = 300
+
+var mappedTableCount atomic.Int64
+
 // tableMapping is the key table that a leader of this machine has offered. All workers share it.
 type tableMapping struct {
 	offer    *sharedread.Offer
@@ -27,7 +33,7 @@ type tableMapping struct {
 	usage                 *traffic.SharedReads
 	// record is nil unless the node accepts faults.
 	record *fault.ServingRecord
-	// mutex guards usage.Keys and record.
+	// mutex guards usage.Recorder and record.
 	mutex sync.Mutex
 	// workerCount workers may still use the mappings.
 	workerCount atomic.Int64
@@ -38,14 +44,26 @@ type localTable struct {
 	*tableMapping
 	reader *sharedread.Reader
 	// isVerified is true while the gateway would accept a connection to the node.
-	isVerified bool
+	isVerified, isRemoved bool
 	// unreportedCount answered reads are missing from usage.
 	unreportedCount uint64
-	lastCheckTime   clock.Instant
+	// isUsed is true in localReads.usedTables. immediateCount of its reads in this iteration were not held.
+	isUsed         bool
+	immediateCount int
+	lastCheckTime  clock.Instant
+}
+
+func (m *tableMapping) recordLatency(latency time.Duration, readCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.usage.Recorder.RecordLatency(traffic.Read, latency, readCount)
 }
 
 func (b *backend) verifyLocalTables() {
 	for shard, table := range b.local.tablesByShard {
+		if table.reader.IsClosed() { // A former leader has replaced its state.
+			b.local.removeTable(table)
+		}
 		table.isVerified = b.tracker != nil && b.tracker.VerifyIdentity(table.identity, shard) == nil
 	}
 	b.local.queue.ProbeClock()
@@ -68,6 +86,11 @@ func (t *tableReceiver) HandleMessage(message servicelink.Message) error {
 		return nil
 	}
 	t.removeTable()
+	if mappedTableCount.Load() >= maxMappedTableCount {
+		t.gateway.options.Logger.Warn("reads of a leader go to its node, because too many key tables are mapped", "limit", maxMappedTableCount)
+		return nil
+	}
+	mappedTableCount.Add(1)
 	mapping, tables := new(tableMapping), map[*worker]*localTable{}
 	err := mapping.mapOffer(message)
 	for _, w := range t.gateway.workers {
@@ -114,6 +137,7 @@ func (m *tableMapping) mapOffer(message servicelink.Message) (err error) {
 }
 
 func (m *tableMapping) closeMappings() {
+	mappedTableCount.Add(-1)
 	for _, segment := range []*shm.Segment{m.segment, m.usageSegment} {
 		if segment != nil {
 			segment.Close()
@@ -126,16 +150,10 @@ func (m *tableMapping) closeMappings() {
 
 func (t *tableReceiver) HandleClose() { t.removeTable() }
 
-// removeTable unmaps the current table once no worker reads it. That frees the memory of a node that has ended,
-// which takes too long for a loop.
 func (t *tableReceiver) removeTable() {
 	tables := t.current
 	if t.current = nil; tables == nil {
 		return
 	}
-	t.gateway.postToWorkers(func(w *worker) {
-		if w.backend.local.removeTable(tables[w]); tables[w].workerCount.Add(-1) == 0 {
-			go tables[w].closeMappings()
-		}
-	})
+	t.gateway.postToWorkers(func(w *worker) { w.backend.local.removeTable(tables[w]) })
 }

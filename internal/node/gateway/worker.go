@@ -41,7 +41,10 @@ func (g *gateway) addWorker(bootID string) error {
 		w.connectionCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
 		g.beginMove(w)
 	})
-	loop.ObserveIterations(w.recordIteration)
+	loop.ObserveIterations(func(_, lag time.Duration) {
+		w.recordIteration(lag)
+		w.backend.local.recordLatencies(lag)
+	})
 	return loop.DisableParking()
 }
 

@@ -18,12 +18,21 @@ func (s *NodeServer) GetTotalCounters() Counters {
 	return counters
 }
 
+// GetLatencies includes the reads that the gateway has answered.
+func (s *NodeServer) GetLatencies() traffic.Latencies {
+	latencies := s.traffic.recorder.Latencies
+	if s.options.SharedReads != nil {
+		latencies.AddLatencies(s.options.SharedReads.Recorder.Latencies)
+	}
+	return latencies
+}
+
 // CopyRecorders returns the key samples of the node, and those of the gateway for it.
 func (s *NodeServer) CopyRecorders() []*traffic.Recorder {
 	if s.options.SharedReads == nil {
 		return []*traffic.Recorder{new(s.traffic.recorder)}
 	}
-	return []*traffic.Recorder{new(s.traffic.recorder), new(s.options.SharedReads.Keys)}
+	return []*traffic.Recorder{new(s.traffic.recorder), new(s.options.SharedReads.Recorder)}
 }
 
 // NewTableOffer describes this node, which leads term, to the machine service. Its slots must not shrink within term.

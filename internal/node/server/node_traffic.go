@@ -61,6 +61,3 @@ func (s *NodeServer) RecordLatencies(lag time.Duration) {
 		m.replies = m.replies[:0]
 	}
 }
-
-// GetRecorder returns the latencies and key samples of the server's requests.
-func (s *NodeServer) GetRecorder() *traffic.Recorder { return &s.traffic.recorder }

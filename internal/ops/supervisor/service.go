@@ -9,10 +9,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway the machine service of
+// ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway store and replicate the entries of
 // its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
 // all chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
-// With the value "reads", the gateway only answers reads from the memory of its leaders.
+// Unless it is 0, the gateway answers reads from the memory of its leaders.
 const ServiceVariable = servicelink.Variable
 
 // IsServiceEnabled interprets the last ServiceVariable of the NAME=VALUE pairs in environment.
@@ -40,7 +40,7 @@ func (d Directory) releaseSharedLogs(id raft.NodeID) {
 
 // listServiceFlags returns the flags that the gateway and the nodes of a machine share.
 func (d Directory) listServiceFlags(machineName string) []string {
-	if !IsServiceEnabled(os.Environ()) && os.Getenv(ServiceVariable) != "reads" {
+	if os.Getenv(ServiceVariable) == "0" {
 		return nil
 	}
 	return []string{"--service-dir", d.GetServiceDirectory(machineName)}

@@ -45,6 +45,8 @@ type Result struct {
 	Lease        raft.SharedLease
 	CheckTime    clock.Instant
 	IsQuorumRead bool
+	// HoldTime is the time from the first attempt to CheckTime.
+	HoldTime time.Duration
 }
 
 // Queue answers reads from the tables of any number of leaders. A read waits while its table is locked, or for the
@@ -225,6 +227,9 @@ func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 // decideAttempt sets current.Status, or returns false if r must wait.
 func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Reading, isClockRunning bool) (isDecided bool) {
 	current.Status, current.CheckTime, current.IsQuorumRead = readlink.StatusUnavailable, now.Raw, r.round.rounds != nil
+	if current.HoldTime = 0; r.deadline != 0 {
+		current.HoldTime = MaxHoldTime - r.deadline.Sub(now.Raw)
+	}
 	switch lease := &current.Lease; {
 	case !r.reader.isOpen():
 	case current.viewStatus == kv.ViewUnsupported:

@@ -103,6 +103,9 @@ func (r *Reader) coversWindow(lease *raft.SharedLease, window time.Duration) boo
 	return window != NoLease && (lease.IsWindowCovered(window) || defect.SharedReadIgnoresWindow)
 }
 
+// IsClosed reports whether the node has freed the table.
+func (r *Reader) IsClosed() bool { return r.view.IsClosed() }
+
 // isOpen must follow the clock reading of a read, because the process can pause between any two steps.
 func (r *Reader) isOpen() bool {
 	return !r.view.IsClosed() && (r.isOwnerAlive() || defect.SharedReadIgnoresOwner)

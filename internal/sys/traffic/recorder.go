@@ -72,8 +72,8 @@ func (s *Sampler) CountAccess() bool {
 type SharedReads struct {
 	// ReadCount counts the reads under a lease.
 	ReadCount, QuorumReadCount atomic.Uint64
-	// Keys is written while the node copies it, which can garble one sample.
-	Keys Recorder
+	// Recorder is written while the node copies it, which can garble one sample.
+	Recorder Recorder
 }
 
 // SharedReadsSize is the size of the memory of a SharedReads.
