@@ -27,7 +27,7 @@ func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error
 		status.Replica, status.Loop, status.Metrics = n.replica.GetStatus(), n.loop.GetStats(), n.meter.getMetrics()
 		status.IsStopping, status.IsDiskStalled = n.stopper != nil, n.diskMonitor.isStalled(time.Now())
 		status.Conditions, status.Metrics.Latencies = n.getConditions(), n.server.GetLatencies()
-		status.LeaderTenure = n.server.GetLeaderTenure()
+		status.LeaderAge = n.server.GetLeaderAge()
 		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.members.view.Load().MemoryLimit)}
 		counterSets = map[string]any{"": n.server.GetTotalCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
 	}); err != nil {

@@ -32,7 +32,7 @@ func expectRefusal(t *testing.T, expected string, arguments ...string) {
 func waitUntil(t *testing.T, attempt func(ctx context.Context) error) {
 	t.Helper()
 	ctx := testcluster.NewContext(t)
-	require.NoError(t, adminclient.RetryUntilSuccess(ctx, func() error { return attempt(ctx) }))
+	testcluster.WaitUntil(t, func() error { return attempt(ctx) })
 }
 
 // startLoad sends SET through the Go client, which cannot retry one whose outcome is unknown.

@@ -25,8 +25,8 @@ type NodeStatus struct {
 	InstanceID string `json:"instance_id,omitempty"`
 	// IsStopping is true from SIGTERM until the exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
-	// LeaderTenure is the time since this leader has succeeded another. It is 0 if there was none, and from older releases.
-	LeaderTenure time.Duration `json:"leader_tenure_ns,omitempty"`
+	// LeaderAge is the time since this leader has succeeded another. It is 0 if there was none, and from older releases.
+	LeaderAge time.Duration `json:"leader_tenure_ns,omitempty"`
 	// IsDiskStalled is true while a log write or a test of the idle disk is overdue.
 	IsDiskStalled bool `json:"is_disk_stalled,omitempty"`
 	// Identity is nil from release 0.3.0.

@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -202,14 +203,10 @@ func (h *harness) callOnLoop(task func()) {
 // waitUntil evaluates condition on the loop.
 func (h *harness) waitUntil(description string, condition func() bool) {
 	h.t.Helper()
-	for deadline, isTrue := time.Now().Add(testTimeout), false; ; time.Sleep(time.Millisecond) {
-		if h.callOnLoop(func() { isTrue = condition() }); isTrue {
-			return
-		}
-		if time.Now().After(deadline) {
-			h.t.Fatalf("expected %s within %v", description, testTimeout)
-		}
-	}
+	clocktest.WaitUntil(h.t, testTimeout, description, func() (isTrue bool) {
+		h.callOnLoop(func() { isTrue = condition() })
+		return isTrue
+	})
 }
 
 func (h *harness) waitForProposals(count int) {

@@ -109,8 +109,8 @@ func (s *NodeServer) setSlotMap(slotMap *slot.Map) {
 // HasLateRefreshClient returns session.Group.HasLateRefreshClient.
 func (s *NodeServer) HasLateRefreshClient() bool { return s.sessions.HasLateRefreshClient() }
 
-// GetLeaderTenure returns session.Group.GetLeaderTenure.
-func (s *NodeServer) GetLeaderTenure() time.Duration { return s.sessions.GetLeaderTenure() }
+// GetLeaderAge returns session.Group.GetLeaderAge.
+func (s *NodeServer) GetLeaderAge() time.Duration { return s.sessions.GetLeaderAge() }
 
 // HandleRouteChange must be called whenever the replica's route changes. It is safe inside a callback of
 // the replica. Held requests are executed or redirected in the next Process.

@@ -20,7 +20,7 @@ func (o *Operator) restartNode(ctx context.Context, node topology.Node, mark adm
 	description := "skip node %d on %s, which an unfinished run of this command has restarted"
 	if !wasRestarted {
 		description = "restart node %d on %s"
-		o.waitForLeaderTenure(ctx, node.Shard, session.ComputeMinTenureForRestart, func(leader topology.Node) bool { return leader.ID == node.ID })
+		o.waitForLeaderAge(ctx, node.Shard, session.ComputeMinLeaderAgeForRestart, func(leader topology.Node) bool { return leader.ID == node.ID })
 		// Each stop request needs a quorum check of its own.
 		err = adminclient.RetryUntilSuccess(ctx, func() error {
 			err := o.replaceAndMarkProcess(ctx, node, mark)

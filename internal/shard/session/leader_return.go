@@ -29,19 +29,19 @@ func computeMaxMapAge(nodeCount int) time.Duration {
 	return 2*time.Second + time.Duration(min(max(nodeCount-100, 0), 900))*29*time.Second/900
 }
 
-// ComputeMinTenureForRestart returns the tenure after which a restarted predecessor can lead again without a refusal
+// ComputeMinLeaderAgeForRestart returns the leader age after which a restarted predecessor can lead again without a refusal
 // by mayHaveRedirected. The margin is for followers that have learned of the leader late.
-func ComputeMinTenureForRestart(nodeCount int) time.Duration {
+func ComputeMinLeaderAgeForRestart(nodeCount int) time.Duration {
 	return computeMaxMapAge(nodeCount) + redirectTransitTime
 }
 
-// ComputeMinTenureForReturn also lets a predecessor that keeps running close the connections on which it has refused writes.
-func ComputeMinTenureForReturn(nodeCount int) time.Duration {
-	return ComputeMinTenureForRestart(nodeCount) + unusedTimeout
+// ComputeMinLeaderAgeForReturn also lets a predecessor that keeps running close the connections on which it has refused writes.
+func ComputeMinLeaderAgeForReturn(nodeCount int) time.Duration {
+	return ComputeMinLeaderAgeForRestart(nodeCount) + unusedTimeout
 }
 
-// GetLeaderTenure returns the time since this node has succeeded another leader, or 0 if it does not lead or knows no predecessor.
-func (g *Group) GetLeaderTenure() time.Duration {
+// GetLeaderAge returns the time since this node has succeeded another leader, or 0 if it does not lead or knows no predecessor.
+func (g *Group) GetLeaderAge() time.Duration {
 	if !g.isLeader() || !g.leaders.hasPredecessor {
 		return 0
 	}

@@ -86,15 +86,15 @@ func TestRepeatedWriteKeepsTheTargetOfItsPipeline(t *testing.T) {
 	h.expectReplies("-MOVED 0 node:2", "-MOVED 0 node:2", "-MOVED 0 node:2", "-MOVED 0 node:3")
 }
 
-func TestReturnAfterTheMinimumTenureIsRedirected(t *testing.T) {
+func TestReturnAfterTheMinimumLeaderAgeIsRedirected(t *testing.T) {
 	for _, nodeCount := range []int{3, 320} {
 		h := startFollower(t, Library{SplitsAtSelfRedirect: true})
 		h.group.NodeCount = nodeCount
 		h.advanceTime(time.Minute)
-		require.Zero(t, h.group.GetLeaderTenure())
+		require.Zero(t, h.group.GetLeaderAge())
 		h.changeRoute(replica.Route{Leader: selfID, Term: 3})
-		h.advanceTime(ComputeMinTenureForRestart(nodeCount))
-		require.Equal(t, ComputeMinTenureForRestart(nodeCount), h.group.GetLeaderTenure())
+		h.advanceTime(ComputeMinLeaderAgeForRestart(nodeCount))
+		require.Equal(t, ComputeMinLeaderAgeForRestart(nodeCount), h.group.GetLeaderAge())
 		h.changeRoute(replica.Route{Leader: 2, Term: 4})
 		h.sendPipeline("W")
 		h.expectReplies("-MOVED 0 node:2")

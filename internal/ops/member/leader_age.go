@@ -10,24 +10,24 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// waitForLeaderTenure delays a planned handover, because stock clients get errors if the previous leader returns while
+// waitForLeaderAge delays a planned handover, because stock clients get errors if the previous leader returns while
 // their slot maps still name it. It waits only if mustWait accepts the leader, and only once, so that elections or a
 // stopped clock cannot block the command. The caller's next step handles a missing leader and the end of ctx.
-func (o *Operator) waitForLeaderTenure(ctx context.Context, shard int, computeMinTenure func(nodeCount int) time.Duration, mustWait func(leader topology.Node) bool) {
+func (o *Operator) waitForLeaderAge(ctx context.Context, shard int, computeMinAge func(nodeCount int) time.Duration, mustWait func(leader topology.Node) bool) {
 	leader, err := o.findLeader(ctx, shard)
 	if err != nil || !mustWait(leader) {
 		return
 	}
-	if status, err := o.getClient().GetStatus(ctx, leader); err == nil && status.LeaderTenure > 0 {
-		clock.SleepUntilDone(ctx, computeMinTenure(len(o.GetCluster().Nodes))-status.LeaderTenure)
+	if status, err := o.getClient().GetStatus(ctx, leader); err == nil && status.LeaderAge > 0 {
+		clock.SleepUntilDone(ctx, computeMinAge(len(o.GetCluster().Nodes))-status.LeaderAge)
 	}
 }
 
-// waitBeforeReturns waits for session.ComputeMinTenureForReturn in all shards at once.
+// waitBeforeReturns waits for session.ComputeMinLeaderAgeForReturn in all shards at once.
 func (o *Operator) waitBeforeReturns(ctx context.Context, mustWait func(leader topology.Node) bool) {
 	var shards sync.WaitGroup
 	for shard := range o.GetCluster().ShardCount {
-		shards.Go(func() { o.waitForLeaderTenure(ctx, shard, session.ComputeMinTenureForReturn, mustWait) })
+		shards.Go(func() { o.waitForLeaderAge(ctx, shard, session.ComputeMinLeaderAgeForReturn, mustWait) })
 	}
 	shards.Wait()
 }
