@@ -68,7 +68,7 @@ Follower and leader grants were built as one design. A grant has no role: a foll
 | Pending keys of the service's commits | The leader publishes a filter of its proposed entries before it submits them. A reader compares that with the service's commit index | Decoding commands in the service, which would have to know every command. Treating every proposed entry as pending: hot keys would wait for syncs, and a leader without a majority could not read them |
 | The leader's own sync | The service stores what it forwards, so a second entry does not wait for the first write | One write in flight, as on the own log: a third wake-up for each entry that arrives during a sync |
 | Who tells followers of confirmations | Only heartbeats, so all followers apply up to the same index, where their state hashes can be compared | The services |
-| Batch interval under a grant | None, up to eight entries in flight | The interval of three commit latencies, which exists to save syncs |
+| Batch interval under a grant | None, up to four entries in flight | The interval of three commit latencies, which exists to save syncs |
 | Enforcement | The primitives that change the term or the log close the grant, and an unlisted message type does too | A check after the handler: a vote has then compared logs already |
 
 Deferred followers, hedging and the batch interval do not apply to routed followers. They remain for nodes without a grant, where each entry still costs syncs and wake-ups.
@@ -93,6 +93,16 @@ Profile of 8 x 5 processes with peak's 390 debits/s for each shard, on four CPUs
 
 No function of the grants takes more than 4%. The code is cold, not slow, so only fewer or cheaper wake-ups help. Sequencing in the service would remove one of the leader's two,
 but would move log time, admission and the order of a connection's requests out of the node. It was not built.
+
+With a full pipeline, connections that only write do not wake the leader, which reads them after the next confirmation. Means of two runs of 8 x 5 processes on four busy CPUs, in microseconds of the nodes' CPU time for each debit:
+
+| Entries in flight | No limit | 8 | 4 (chosen) | 2 |
+|---|---|---|---|---|
+| 390 debits/s for each shard | 239 | 262 | 250 | 263 |
+| 3,125 | 70 | 66 | 56 | 52 |
+
+Runs of one setting differed by up to 18 us in the first row, and the host's load hid any difference in latency. A limit of 2 would make about one debit in five wait at peak, by calculation.
+Collapsing a leader's heap into huge pages saved 7% of its time in two runs, but costs megabytes in each process, and was not kept.
 
 ## Rounds without nodes
 

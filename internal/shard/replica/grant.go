@@ -2,8 +2,9 @@ package replica
 
 import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
 
-// maxDelegatedBatchCount bounds the entries in flight through the machine service. Further writes share the next entry.
-const maxDelegatedBatchCount = 8
+// maxDelegatedBatchCount bounds the entries in flight through the machine service. Further writes share the next entry
+// and its wake-up (journal/machine-service.md).
+const maxDelegatedBatchCount = 4
 
 // replicaGrant does for a submission what historyNetwork does for a message. The service verifies the checksums of the entries.
 type replicaGrant struct {
