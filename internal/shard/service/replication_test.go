@@ -61,6 +61,7 @@ func TestShardsShareOneSyncAndWakeOnlyTheirLeaders(t *testing.T) {
 	var leaders, followers []*testGrant
 	for shard := range shardCount {
 		leader, follower := leading.openGrant(grant.ID(11+2*shard), shard), following.openGrant(grant.ID(21+2*shard), shard)
+		leader.segment.SetQuiet(true)
 		submission := raft.Submission{Quorum: 2, Targets: []raft.Target{{Slot: 1, Node: raft.NodeID(follower.id), Grant: follower.id}}}
 		for offset := range raft.Index(shard + 1) {
 			submission.Entries = append(submission.Entries, newTestEntry(testStartIndex+1+offset, []byte{1}))
