@@ -21,7 +21,7 @@ func newUserCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "user",
 		Short: "Manage the users of a cluster",
-		Long: `Change the users on all nodes and gateways. The roles are read-only, read-write and admin.
+		Long: `Change the users on all nodes and gateways. The roles are read-only, feed, read-write and admin.
 Secrets are generated, and written to NAME.secret in the security directory, beside users.toml.
 Before init or adopt, or with --offline, only that file changes: copy it to each machine.`,
 	}

@@ -1,6 +1,6 @@
 // Package sim is a deterministic simulator of one shard. It runs the real replica, Raft, storage
 // and state machine code on simulated clocks, links and disks, injects faults, and checks the
-// promises P1-P8 in true time. A run is a function of its seed. docs/testing/simulator.md describes the
+// promises P1-P9 in true time. A run is a function of its seed. docs/testing/simulator.md describes the
 // fault model and the checks.
 package sim
 
