@@ -53,6 +53,9 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 				return fmt.Errorf("--threads %d must be between 1 and %d", options.ThreadCount, maxGatewayThreads)
 			}
 			loopCount := options.ThreadCount
+			if source.clusterFile != "" {
+				options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
+			}
 			if options.ServiceDirectory != "" {
 				loopCount++
 			}
@@ -93,12 +96,10 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "`COUNT` of client connections, if RLIMIT_NOFILE permits")
 	flags.UintVar(&supervisorFD, "supervisor-fd", 0, "socket on which a supervisor requests reports")
 	flags.Lookup("supervisor-fd").Hidden = true
-	registerServiceFlag(flags, &options.ServiceDirectory)
 	command.MarkFlagsOneRequired("seeds", "config")
 	command.MarkFlagsRequiredTogether("config", "machine")
 	command.MarkFlagsRequiredTogether("security-dir", "certificate")
 	command.MarkFlagsMutuallyExclusive("seeds", "members")
-	command.MarkFlagsMutuallyExclusive("seeds", "service-dir")
 	for _, name := range []string{"seeds", "cluster-id", "incarnation", "security-dir"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}

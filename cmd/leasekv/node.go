@@ -45,6 +45,9 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			}
 			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
 			options.NewMetricsHandler, options.HistoryFile = monitor.NewNodeMetricsHandler, os.Getenv(supervisor.HistoryFileVariable)
+			if options.Cluster.GatewayPort != 0 {
+				options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
+			}
 			return runNodeWithIdentity(command.Context(), options, identityDirectory, self.Machine)
 		},
 	}
@@ -56,7 +59,6 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
 	flags.BoolVar(&options.IsShardCountConfirmed, "confirm-shard-count", false, confirmShardCountUsage)
 	registerIdentityFlag(flags, &identityDirectory)
-	registerServiceFlag(flags, &options.ServiceDirectory)
 	registerRecoverFlag(flags, &options.RecoveryID)
 	flags.BoolVar(&options.AllowsEmptyRecovery, "allow-empty-recovery", false, "set by leasekv machine --recover, which has checked that the volume is mounted")
 	flags.Lookup("allow-empty-recovery").Hidden = true

@@ -1,7 +1,10 @@
 package node
 
 import (
-	"fmt"
+	"errors"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
@@ -14,6 +17,11 @@ func (n *node) newSharedLogClient() storage.Service {
 	if n.options.ServiceDirectory == "" || !servicelink.IsLogEnabled() {
 		return nil
 	}
+	// Another volume may be less durable, and would be missing from a snapshot of the node's.
+	if findDevice(n.options.ServiceDirectory) != findDevice(n.options.DataDirectory) {
+		n.logger.Info("the node uses only its own log, because the shared log is on another file system", "service_dir", n.options.ServiceDirectory)
+		return nil
+	}
 	n.sharedLog = &sharedlog.Client{}
 	return n.sharedLog
 }
@@ -21,9 +29,6 @@ func (n *node) newSharedLogClient() storage.Service {
 func (n *node) startSharedLogClient() error {
 	if n.sharedLog == nil {
 		return nil
-	}
-	if err := n.checkServiceFileSystem(); err != nil {
-		return err
 	}
 	if err := n.sharedLog.StartClient(n.loop, n.store, n.options.DataDirectory); err != nil {
 		return err
@@ -33,17 +38,13 @@ func (n *node) startSharedLogClient() error {
 	return nil
 }
 
-// checkServiceFileSystem refuses a shared log that is less durable than the data directory.
-func (n *node) checkServiceFileSystem() error {
-	serviceType, err := getFileSystemType(n.options.ServiceDirectory)
-	if err != nil {
-		return fmt.Errorf("service directory %s: statfs: %w", n.options.ServiceDirectory, err)
+// findDevice returns the device of path, or of its nearest ancestor that exists. It returns 0 after another error.
+func findDevice(path string) uint64 {
+	var status unix.Stat_t
+	if err, parent := unix.Stat(path, &status), filepath.Dir(path); errors.Is(err, unix.ENOENT) && parent != path {
+		return findDevice(parent)
 	}
-	ownType, err := getFileSystemType(n.options.DataDirectory)
-	if fileSystem, isUnsafe := unsafeFileSystems[serviceType]; err == nil && isUnsafe && serviceType != ownType {
-		return fmt.Errorf("service directory %s is on %s, where %s", n.options.ServiceDirectory, fileSystem.name, fileSystem.hazard)
-	}
-	return err
+	return status.Dev
 }
 
 // needsSharedLog is false once the data directory is complete, and may be moved.

@@ -115,7 +115,6 @@ func waitForExit(command *exec.Cmd, cause string, startTime time.Time) processEx
 func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	command := exec.Command(s.Executable, "node", "--config", s.clusterFile, "--members", s.Directory.GetMembersFile(),
 		"--id", strconv.FormatUint(uint64(node.ID), 10), "--data-dir", s.Directory.GetNodeDirectory(node.ID))
-	command.Args = append(command.Args, s.Directory.listServiceFlags(node.Machine)...)
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
 	}
@@ -137,6 +136,7 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
 	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID), identityfile.DirectoryVariable+"="+s.IdentityDirectory, s.Directory.formatCacheVariable())
+	command.Env = append(command.Env, s.Directory.formatServiceVariable(node.Machine))
 	command.ExtraFiles = []*os.File{s.lock}
 	if s.counterFile != nil {
 		affinity.PassCounterFile(command, s.counterFile)

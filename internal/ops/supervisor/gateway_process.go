@@ -40,8 +40,8 @@ func (s *supervisor) startGatewayProcess(ctx context.Context, machineName string
 	p := &gatewayProcess{inputs: inputs, control: os.NewFile(uintptr(sockets[0]), "gateway"), reports: make(chan adminapi.GatewayReport, 1), hasExited: make(chan struct{})}
 	command := exec.Command(s.Executable, "gateway", "--config", s.clusterFile, "--members", s.Directory.GetMembersFile(),
 		"--machine", machineName, "--replace", "--supervisor-fd=3")
-	command.Args = append(command.Args, s.Directory.listServiceFlags(machineName)...)
 	command.Env = append(command.Environ(), s.Directory.formatCacheVariable())
+	command.Env = append(command.Environ(), s.Directory.formatServiceVariable(machineName))
 	// It does not inherit the lock of the directory, which a reloading supervisor must acquire again.
 	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "supervisor")}
 	startTime := time.Now()

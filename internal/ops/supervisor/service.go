@@ -1,7 +1,10 @@
 package supervisor
 
 import (
+	"cmp"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
@@ -15,14 +18,19 @@ import (
 // Unless it is 0, the gateway answers reads from the memory of its leaders.
 const ServiceVariable = servicelink.Variable
 
+// ServiceDirectoryVariable passes the absolute path of the service's directory to a child. Unlike a flag, it is
+// ignored by an earlier binary, which a running supervisor starts after a downgrade.
+const ServiceDirectoryVariable = "LEASEKV_SERVICE_DIR"
+
 // IsServiceEnabled interprets the last ServiceVariable of the NAME=VALUE pairs in environment.
-func IsServiceEnabled(environment []string) (isEnabled bool) {
+func IsServiceEnabled(environment []string) bool {
+	var mode string
 	for _, pair := range environment {
 		if value, found := strings.CutPrefix(pair, ServiceVariable+"="); found {
-			isEnabled = value == "1"
+			mode = value
 		}
 	}
-	return isEnabled
+	return cmp.Or(mode, servicelink.DefaultMode) == servicelink.ModeFull
 }
 
 // GetServiceDirectory returns the path of the directory of a machine's service.
@@ -38,10 +46,17 @@ func (d Directory) releaseSharedLogs(id raft.NodeID) {
 	}
 }
 
-// listServiceFlags returns the flags that the gateway and the nodes of a machine share.
-func (d Directory) listServiceFlags(machineName string) []string {
-	if os.Getenv(ServiceVariable) == "0" {
-		return nil
+// formatServiceVariable returns the element of the environment that the gateway and the nodes of a machine share.
+func (d Directory) formatServiceVariable(machineName string) string {
+	if servicelink.GetMode() == servicelink.ModeOff {
+		return ServiceDirectoryVariable + "="
 	}
-	return []string{"--service-dir", d.GetServiceDirectory(machineName)}
+	return ServiceDirectoryVariable + "=" + d.GetServiceDirectory(machineName)
+}
+
+func checkServiceVariable() error {
+	if modes := []string{servicelink.ModeFull, servicelink.ModeReads, servicelink.ModeOff}; !slices.Contains(modes, servicelink.GetMode()) {
+		return fmt.Errorf("%s is %q, expected one of %q", ServiceVariable, servicelink.GetMode(), modes)
+	}
+	return nil
 }

@@ -123,6 +123,9 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 
 // newSupervisor locks the directory. The caller closes the lock.
 func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
+	if err := checkServiceVariable(); err != nil {
+		return nil, err
+	}
 	path, err := filepath.Abs(string(options.Directory))
 	if err != nil {
 		return nil, err
