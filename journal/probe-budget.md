@@ -22,6 +22,9 @@ With the last row, no request failed from 10 to 30 s after the pause either. Aft
 Two shards of five with the `fast` profile failed no read or debit in one trial of each of the 14 events of `chaos availability`.
 The generator lagged by up to 1.2 s in the burst.
 
+With 32 CPUs, `fast` and 2,000 clients on one shard, neither a killed machine nor a paused leader failed a request, in one trial each. But the slowest debit took 1.95 s,
+and 2 s after the pause the debit p99 was still 877 ms. The cause is not traced; all clients shared one process.
+
 ## Wrong guesses
 
 - **That the probes' quorum reads were the cost.** Connections were: a third of the clients' CPU time went to opening them.

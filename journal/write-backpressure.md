@@ -41,7 +41,9 @@ Bulk loads through one Go client are no slower. Seconds, in three alternating ru
 ## Behind a gateway
 
 A gateway's clients share one window, so each waited for the backlog of all. Writes that find others waiting now enter a queue for their client, and the queues take turns.
-In the router's simulation, four senders at twice the capacity leave a fifth below 250 ms, with no refusal. The gateway knows no client's deadline, so it refuses only by its retry timeout.
+In the router's simulation, four senders at twice the capacity leave a fifth below 250 ms, with no refusal.
+On real processes with disk operations of 50 ms, 200 connections sent twice the capacity through one gateway. Another client's debit p99 fell from 920 to 161 ms, while 49,600 and 46,900 debits/s were applied (one run each).
+The gateway knows no client's deadline, so it refuses only by its retry timeout.
 
 ## Open
 
