@@ -66,6 +66,7 @@ func TestPaymentsBeginOnceEveryMachineIsUpgraded(t *testing.T) {
 		c.transferLeaders(current, machine)
 		payments.requireReplies(mixedDebit)
 		payments.requireRefusals()
+		payments.requireNoFeed()
 	}
 	c.waitForMembers(func(_ int, member memberStatus) error {
 		require.Zero(t, member.Status.Metrics.Events["state-diverged"], "divergences of node %d", member.ID)
@@ -76,6 +77,7 @@ func TestPaymentsBeginOnceEveryMachineIsUpgraded(t *testing.T) {
 	payments.requireUpgraded()
 	crashMachines(c, machineNames...)
 	payments.requireUpgraded()
+	payments.requireFeedOfUpgrade()
 }
 
 // paymentChecker sends the same exchanges to every shard.

@@ -66,6 +66,7 @@ func TestScenariosKeepThePromises(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			report := runAndCheck(t, name, newTestOptions(t))
 			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7, history.P8)
+			checkStatus(t, report, history.Passed, history.P9)
 			if err := report.GetError(); err != nil || len(report.Run.Faults) == 0 {
 				t.Errorf("expected faults and no failure, actual %d faults and error %v", len(report.Run.Faults), err)
 			}
@@ -128,6 +129,7 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		"query-ignores-commits":  {"stale-follower", history.P2},
 		"no-deduplication":       {"transfer", history.P7},
 		"transaction-reads-late": {"transfer", history.P1},
+		"feed-omits-declines":    {"transfer", history.P9},
 		"void-does-not-block":    {"transfer", history.P8},
 	} {
 		t.Run(defect, func(t *testing.T) {

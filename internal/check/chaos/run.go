@@ -1,4 +1,4 @@
-// Package chaos tests the promises P1 to P8 from outside. It runs a cluster of real processes under
+// Package chaos tests the promises P1 to P9 from outside. It runs a cluster of real processes under
 // load, injects the faults of a scenario, and records a history for package history to check.
 package chaos
 
@@ -127,7 +127,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	}
 	s := newSession(scenario.Name, local.Topology, options)
 	s.local, s.run.HasServingIntervals = local, !local.Topology.IsQuorumRead
-	s.isPlanned = scenario.isPlanned
+	s.isPlanned, s.run.HasFeedConsumer = scenario.isPlanned, scenario.followsFeed
 	return s.recordHistory(ctx, func() error {
 		start := &script{session: s, ctx: ctx}
 		if start.waitForGrants(s.cluster.GetMachineNames()); start.err != nil {
@@ -225,6 +225,10 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	defer s.workload.gateways.closeConnections()
 
 	checkContext := context.WithoutCancel(ctx)
+	finishConsumer, err := s.workload.startFeedConsumer(checkContext)
+	if err != nil {
+		return err
+	}
 	startWorkload, stopWorkload := s.workload.connectClients(checkContext)
 	var loadDone sync.WaitGroup
 	loadDone.Go(func() {
@@ -249,6 +253,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	s.load.Stop()
 	stopWorkload()
 	s.workload.readFinalValues(checkContext)
+	finishConsumer()
 	loadDone.Wait()
 	if s.run.Soak != nil {
 		s.recordSoakLatencies(s.run.Soak)

@@ -28,6 +28,8 @@ type Scenario struct {
 	// isPlanned means that no request may fail. rebalanceDelay 0 keeps leaders where they are.
 	isPlanned      bool
 	rebalanceDelay time.Duration
+	// followsFeed adds a consumer of the change feed, for P9.
+	followsFeed bool
 	// localArguments are further arguments of leasekv local.
 	localArguments []string
 }
@@ -46,10 +48,10 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 func ListScenarios() []Scenario {
 	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listZoneScenarios(), listServiceScenarios())
 	for index := range scenarios {
-		scenarios[index].IsStandard = true
+		scenarios[index].IsStandard, scenarios[index].followsFeed = true, true
 	}
 	return append(scenarios,
-		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule},
+		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule, followsFeed: true},
 		Scenario{Name: "soak", Description: "random faults on part of the shards for --duration; memory, disk use, descriptors and p99 must level off", schedule: runSoak, isSoak: true},
 		Scenario{Name: "failover", Description: "measures the read gap of each kind of failover, --trials times", schedule: measureFailovers, needsClientDriver: true},
 		Scenario{Name: "unbounded-freeze", Description: "unobservably stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with read mode lease", shardSteps: cutWithStoppedClock(injector.BothClocks, true)},

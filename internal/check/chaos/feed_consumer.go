@@ -1,0 +1,106 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/history"
+)
+
+const (
+	// A consumer loses everything except its checkpoint after at most maxConsumerLifetime.
+	maxConsumerLifetime        = 4 * time.Second
+	consumerCheckpointInterval = 500 * time.Millisecond
+)
+
+// feedConsumer records the feed's deliveries for the sampled keys.
+type feedConsumer struct {
+	*workload
+	checkpoint client.FeedCheckpoint
+	// finalTime follows the final reads. completeShards have delivered every write before it.
+	finalTime      atomic.Pointer[time.Time]
+	completeShards map[int]bool
+}
+
+// startFeedConsumer precedes the first write. finish follows the final reads.
+func (w *workload) startFeedConsumer(ctx context.Context) (finish func(), err error) {
+	s, c := w.session, &feedConsumer{workload: w, completeShards: map[int]bool{}}
+	if !s.run.HasFeedConsumer {
+		return func() {}, nil
+	}
+	if c.checkpoint, err = w.client.NewFeedCheckpoint(ctx, client.FeedEnd); err != nil {
+		return nil, fmt.Errorf("find the end of the feed: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var done sync.WaitGroup
+	done.Go(func() {
+		random := rand.New(rand.NewPCG(s.options.Seed, 1<<32))
+		for ctx.Err() == nil && len(c.completeShards) < len(w.shards) {
+			if err := c.consumeRecords(ctx, time.Duration(random.Int64N(int64(maxConsumerLifetime)))); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				s.recordError(fmt.Errorf("follow the feed: %w", err))
+				return
+			}
+		}
+	})
+	return func() {
+		defer cancel()
+		defer time.AfterFunc(cmp.Or(s.options.finalReadTimeout, defaultFinalReadTimeout), cancel).Stop()
+		c.finalTime.Store(new(time.Now()))
+		done.Wait()
+		s.updateRun(func(run *history.Run) {
+			for shard := range run.Shards {
+				run.Shards[shard].IsFeedComplete = c.completeShards[shard]
+			}
+		})
+	}, nil
+}
+
+func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, lifetime)
+	defer cancel()
+	position, saveTime := maps.Clone(c.checkpoint), time.Now()
+	for batch, err := range c.client.FollowFeed(ctx, position) {
+		if err == nil {
+			err = c.recordBatch(&batch)
+		}
+		if finalTime := c.finalTime.Load(); finalTime != nil && batch.CompleteTime.After(*finalTime) {
+			c.completeShards[batch.Shard] = true
+		}
+		if err != nil || len(c.completeShards) == len(c.shards) {
+			return err
+		}
+		if position[batch.Shard] = batch.Cursor; time.Since(saveTime) >= consumerCheckpointInterval {
+			c.checkpoint, saveTime = maps.Clone(position), time.Now()
+		}
+	}
+	return nil
+}
+
+func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
+	now, keyPrefix := c.session.readClock(), c.shards[batch.Shard].keyPrefix
+	for _, entry := range batch.Entries {
+		if !strings.Contains(string(entry.Data), keyPrefix) {
+			continue
+		}
+		record, err := entry.DecodeRecord()
+		if err != nil {
+			return err
+		}
+		// The history lacks the write of acceptsPayments.
+		if record.Key != keyPrefix+"payments" {
+			c.recorder.Record(batch.Shard, history.Operation{
+				Span: history.Span{Start: now, End: now}, Command: history.Consume, Outcome: history.Answered, RecordID: entry.ID, Record: &record,
+			})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package upgrade
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+)
+
+// requireNoFeed accepts the errors of both builds.
+func (p *paymentChecker) requireNoFeed() {
+	_, err := p.store.NewFeedCheckpoint(testcluster.NewContext(p.t), client.FeedEnd)
+	require.ErrorContains(p.t, err, ": ERR ")
+}
+
+// requireFeedOfUpgrade expects the start, and one record for each new request ID of requireUpgraded, however often that has run.
+func (p *paymentChecker) requireFeedOfUpgrade() {
+	var commands []string
+	for batch, err := range p.store.FollowFeed(testcluster.NewContext(p.t), nil) {
+		if require.NoError(p.t, err); batch.Shard != 0 {
+			continue
+		}
+		for _, entry := range batch.Entries {
+			record, err := entry.DecodeRecord()
+			require.NoError(p.t, err)
+			if record.RequestID != "" || commands == nil {
+				commands = append(commands, record.Command)
+			}
+		}
+		if !batch.CompleteTime.IsZero() {
+			break
+		}
+	}
+	require.Equal(p.t, []string{"start", "authorize", "authorize", "capture", "void", "setlimit", "set", "debit", "debit", "void", "void"}, commands)
+}
