@@ -14,7 +14,7 @@ import (
 
 const (
 	// A worker's load is 1 at fullRequestRate requests a second, or if its iterations delay input by fullDelay.
-	fullRequestRate = 300_000
+	fullRequestRate = 400_000
 	fullDelay       = time.Millisecond
 	// A sample of at most maxLoadSample replaces one part in loadSmoothing of the load, so that a stall moves nothing.
 	maxLoadSample, loadSmoothing = 2, 4

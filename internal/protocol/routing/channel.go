@@ -12,6 +12,9 @@ import (
 const (
 	// linkTimeout is the age of an unanswered probe at which its link is closed.
 	linkTimeout = 3 * time.Second
+	// A gateway that still answers keeps the reads until one has waited for maxWaitCheckCount checks, because they cost a
+	// node more. maxChannelWindow bounds the reads from the oldest unanswered one.
+	maxWaitCheckCount, maxChannelWindow = 10, 1 << 16
 	// probeNumber is the readlink.Tag.Number of every probe. Reads have the numbers below it, in rotation.
 	probeNumber = 1 << 30
 )
@@ -38,11 +41,13 @@ type Channel[P any] struct {
 	// isUsable is true from a timely reply to a probe until the gateway is overdue or unavailable.
 	isUsable, isProbing, isClosed bool
 
-	timer            Timer
-	wait             waitMeter
-	detector         overdueDetector
-	checkTime        time.Duration
-	isCheckScheduled bool
+	timer Timer
+	// The first markedCount reads were sent waitCheckCount checks ago.
+	markedCount, waitCheckCount int
+	hasNewReply                 bool // since the last check
+	detector                    overdueDetector
+	checkTime                   time.Duration
+	isCheckScheduled            bool
 }
 
 type channelRead[P any] struct {
@@ -68,7 +73,7 @@ func (c *Channel[P]) sendRead(request Request[P]) bool {
 	if isDue || !c.isUsable && now-c.probeTime >= c.detector.interval {
 		c.sendProbe(now)
 	}
-	if !c.isUsable || !c.nextProbe.AcceptsLease || c.inFlight.GetLength() >= MaxWindow {
+	if !c.isUsable || !c.nextProbe.AcceptsLease || c.inFlight.GetLength() >= maxChannelWindow {
 		return false
 	}
 	request.leaseWindow = c.lease.GetWindow()
@@ -97,6 +102,7 @@ func (c *Channel[P]) HandleReply(frame *readlink.Reply, arrivalTime time.Duratio
 	if c.isClosed {
 		return request, false
 	}
+	c.hasNewReply = true
 	isAnswered := frame.Status == readlink.StatusAnswered
 	if isAnswered {
 		var size int
@@ -179,10 +185,13 @@ func (c *Channel[P]) scheduleCheck(now time.Duration) {
 func (c *Channel[P]) checkReads() {
 	r, now := c.router, c.router.host.ReadClock()
 	c.isCheckScheduled = false
-	c.wait.recordCheck(c.removedCount+c.inFlight.GetLength(), c.removedCount)
-	c.detector.recordCheck(c.wait.checkCount, false, true)
+	if c.waitCheckCount++; c.removedCount >= c.markedCount {
+		c.markedCount, c.waitCheckCount = c.removedCount+c.inFlight.GetLength(), 0
+	}
+	c.detector.recordCheck(0, c.waitCheckCount > 0, c.hasNewReply)
+	c.hasNewReply = false
 	c.detector.raiseInterval(2 * (now - c.checkTime))
-	if c.detector.isOverdue() {
+	if c.detector.isOverdue() || c.waitCheckCount >= maxWaitCheckCount {
 		c.suspendChannel()
 	} else if !r.fallback.isScheduled { // Without reads of its own, it would keep the interval of the last overload.
 		r.fallback.detector.interval = c.detector.interval

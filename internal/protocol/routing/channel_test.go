@@ -156,3 +156,21 @@ func TestChannelEndsWithTheConnectionThatVerifiedItsNode(t *testing.T) {
 	s.router.Close(errUnused)
 	require.True(t, read.isEnded)
 }
+
+func TestHeldReadsSendNoLoadToTheNodeWhileTheGatewayAnswers(t *testing.T) {
+	s, g := newLinkedShard(t, 0)
+	g.requestDelay = 80 * time.Millisecond
+	expectedCount := s.leader.requestCount
+	for range 200 {
+		for range 100 {
+			s.submitRequest(Read)
+		}
+		s.advanceClock(time.Millisecond)
+	}
+	require.Equal(t, expectedCount, s.leader.requestCount)
+
+	g.requestDelay = time.Second
+	reads := s.runReads(100 * time.Millisecond)
+	s.runReads(time.Second)
+	require.Less(t, s.getMaxLatency(reads...), 2*maxWaitCheckCount*minCheckInterval)
+}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,7 +12,7 @@ import (
 
 // A shared key table lives in one sparse SharedMemory (journal/shared-memory-reads.md):
 //
-//	header      a grant.Word, and a publication
+//	header      a grant.Word, a publication and a flag
 //	window 0    the directory of the index
 //	window 1    the entries of the index
 //	window 2+c  the cells of size class c
@@ -82,6 +83,8 @@ func (p *publication) computeChecksum() uint64 {
 type sharedHeader struct {
 	word      *grant.Word
 	published *publication
+	// suspended is set while the node has no lease. It is only a hint that readers need not wait for the lock.
+	suspended *atomic.Bool
 }
 
 // attachWindows makes the empty table t use memory.
@@ -95,7 +98,10 @@ func (t *keyTable) attachWindows(memory []byte) sharedHeader {
 	for class := range t.cells.arrays {
 		t.cells.arrays[class].memory = getWindow(firstCellWindow + class)
 	}
-	return sharedHeader{grant.GetWord(memory, 0), (*publication)(unsafe.Pointer(&memory[grant.WordSize]))}
+	return sharedHeader{
+		grant.GetWord(memory, 0), (*publication)(unsafe.Pointer(&memory[grant.WordSize])),
+		(*atomic.Bool)(unsafe.Pointer(&memory[grant.WordSize+unsafe.Sizeof(publication{})])),
+	}
 }
 
 func (t *keyTable) fitsWindows() bool {
@@ -163,6 +169,13 @@ func (t *keyTable) lockSharedTable() {
 // WithdrawKeys ends the effect of PublishKeys, as every change of a key does.
 func (s *State) WithdrawKeys() { s.keys.lockReaders() }
 
+// SuspendKeys is WithdrawKeys for a time that readers should not wait for.
+func (s *State) SuspendKeys() {
+	if s.keys.lockReaders(); s.keys.sharing != nil && !s.keys.sharing.suspended.Load() {
+		s.keys.sharing.suspended.Store(true)
+	}
+}
+
 // PendingEntries describes a range of entries that are not applied. The zero value means none.
 type PendingEntries struct {
 	// Keys holds exactly those entries.
@@ -187,6 +200,8 @@ func (s *State) PublishKeys(state PublishedState, pending, proposed PendingEntri
 		return nil
 	}
 	*t.sharing.published = next
-	t.sharing.advanceSequence()
+	if t.sharing.advanceSequence(); t.sharing.suspended.Load() {
+		t.sharing.suspended.Store(false)
+	}
 	return t.sharing.memory
 }

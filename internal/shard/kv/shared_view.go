@@ -90,6 +90,9 @@ func NewTableView(memory []byte) (*TableView, error) {
 // IsClosed reports whether the owner has freed the table.
 func (v *TableView) IsClosed() bool { return v.word.IsClosed() }
 
+// IsSuspended reports whether the owner has called SuspendKeys since its last publication.
+func (v *TableView) IsSuspended() bool { return v.suspended.Load() }
+
 // LoadSequence returns a number that changes with every publication and withdrawal.
 func (v *TableView) LoadSequence() uint64 {
 	sequence, _ := v.word.Load()

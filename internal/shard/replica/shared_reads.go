@@ -36,7 +36,9 @@ func (r *Replica) publishSharedReads() {
 		lease, isShared = host.ConvertLease(lease)
 	}
 	if !isShared || !r.isStateIntact() {
-		r.withdrawSharedReads()
+		if !defect.SharedLeaseKept {
+			r.state.SuspendKeys()
+		}
 		return
 	}
 	if r.options.IsQuorumRead {

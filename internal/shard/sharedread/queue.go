@@ -1,6 +1,7 @@
 package sharedread
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,15 +15,15 @@ import (
 )
 
 const (
-	// MaxHoldTime is how long a read waits for the node to unlock its table or to apply an entry. It is half
-	// of the time after which a router regards a read as overdue.
-	MaxHoldTime = 10 * time.Millisecond
+	// A read waits up to MaxHoldTime for the node to unlock its table or to apply an entry. At the node it would
+	// wait as long, and add to an overload. It waits only StallTimeout for a round, or for a node that publishes nothing.
+	MaxHoldTime, StallTimeout = 80 * time.Millisecond, 15 * time.Millisecond
 	// MaxRecordSize bounds the records of one read together.
 	MaxRecordSize = 16 << 10
 	// After runBudgetSize bytes of records in one RunQueue, scarceRecordSize replaces MaxRecordSize.
 	runBudgetSize, scarceRecordSize = 2 << 20, 256
 	// maxQueuedCount bounds the requests of a Queue and their keys, and maxQueuedSize the bytes of those keys.
-	maxQueuedCount, maxQueuedSize = 1 << 15, 2 << 20
+	maxQueuedCount, maxQueuedSize = 1 << 16, 4 << 20
 	minPrefetchCount              = 4
 )
 
@@ -58,16 +59,19 @@ type Queue[W any] struct {
 	requests []request[W]
 	// keys holds those of requests. RunQueue copies those of the held ones to spareKeys, and exchanges both.
 	keys, spareKeys keyBuffer
+	waiting         waitLists[W]
 	// lastStopTime is the last raw time at which the clocks may have lost time. A lease must start after it.
 	lastStopTime clock.Instant
 
 	// The remaining fields are valid during RunQueue.
 	// roundTable, unless nil, has a requested round that its service does not know of.
 	roundTable *grant.CommitTable
-	heldSlots  [slot.Count / 64]uint64
-	prefetcher kv.ViewPrefetcher
-	values     kv.SharedValues
-	attempts   [kv.ViewPrefetchCount]attempt
+	// heldSlots have had a request that must wait, and keptSlots one that stays in requests.
+	heldSlots, keptSlots slotBits
+	budgetSize           int
+	prefetcher           kv.ViewPrefetcher
+	values               kv.SharedValues
+	attempts             [kv.ViewPrefetchCount]attempt
 }
 
 type request[W any] struct {
@@ -79,8 +83,8 @@ type request[W any] struct {
 	// requiredIndex, unless 0, covers every entry that was committed when the request was added.
 	requiredIndex raft.Index
 	round         awaitedRound
-	// deadline is 0 until the request is held.
-	deadline clock.Instant
+	// holdStartTime is 0 until the request is held.
+	holdStartTime clock.Instant
 }
 
 // attempt is a lookup that awaits its clock reading.
@@ -90,10 +94,17 @@ type attempt struct {
 	isAwaitingRound bool
 }
 
+type slotBits [slot.Count / 64]uint64
+
+func (b *slotBits) addSlot(number int)           { b[number/64] |= 1 << (number % 64) }
+func (b *slotBits) containsSlot(number int) bool { return b[number/64]>>(number%64)&1 != 0 }
+
 type keyBuffer struct {
 	keys [][]byte
 	data []byte
 }
+
+func (b *keyBuffer) clearKeys() { b.keys, b.data = b.keys[:0], b.data[:0] }
 
 // copyKeys returns a copy of keys that stays valid when the buffer grows.
 func (b *keyBuffer) copyKeys(keys [][]byte) [][]byte {
@@ -106,16 +117,16 @@ func (b *keyBuffer) copyKeys(keys [][]byte) [][]byte {
 
 // NewQueue returns a Queue that knows nothing of earlier stops of the clocks, and so serves from the next renewal of each lease.
 func NewQueue[W any](options Options[W]) *Queue[W] {
-	return &Queue[W]{options: options, lastStopTime: options.Clock.Now().Raw}
+	return &Queue[W]{options: options, waiting: waitLists[W]{bySlot: map[int]*waitList[W]{}}, lastStopTime: options.Clock.Now().Raw}
 }
 
 // IsEmpty reports whether RunQueue has nothing to do.
-func (q *Queue[W]) IsEmpty() bool { return len(q.requests) == 0 }
+func (q *Queue[W]) IsEmpty() bool { return len(q.requests)+len(q.waiting.active) == 0 }
 
 // AddRequest reports whether it has queued a read of keys, which it copies. window is that of
 // clientlease.Timer, or Untimed. A request without keys is the probe of a client-timed lease.
 func (q *Queue[W]) AddRequest(reader *Reader, keys [][]byte, window time.Duration, waiter W) bool {
-	if max(len(q.requests), len(q.keys.keys)) >= maxQueuedCount || len(q.keys.data) >= maxQueuedSize {
+	if max(len(q.requests), len(q.keys.keys))+q.waiting.keyCount >= maxQueuedCount || len(q.keys.data)+q.waiting.keySize >= maxQueuedSize {
 		return false
 	}
 	sharedSlot := 0
@@ -132,7 +143,15 @@ func (q *Queue[W]) AddRequest(reader *Reader, keys [][]byte, window time.Duratio
 
 // RemoveReader ends the requests of reader, whose memory may then be unmapped.
 func (q *Queue[W]) RemoveReader(reader *Reader) {
-	q.requests = slices.DeleteFunc(q.requests, func(r request[W]) bool {
+	var waiting []request[W]
+	q.waiting.finishRequests(func(requests []request[W]) int {
+		for _, r := range requests {
+			r.keys = q.keys.copyKeys(r.keys)
+			waiting = append(waiting, r)
+		}
+		return len(requests)
+	})
+	q.requests = slices.DeleteFunc(append(waiting, q.requests...), func(r request[W]) bool {
 		if r.reader == reader {
 			q.options.FinishRequest(&r.waiter, &Result{Status: readlink.StatusUnavailable})
 		}
@@ -152,23 +171,23 @@ func (q *Queue[W]) ProbeClock() bool {
 
 // RunQueue tries each request once. Nothing signals the end of a wait, so the caller repeats it until IsEmpty.
 func (q *Queue[W]) RunQueue() {
-	heldCount, budgetSize := 0, runBudgetSize
+	q.budgetSize = runBudgetSize
+	q.waiting.finishRequests(q.finishPrefix)
+	keptCount := 0
 	for batch := range slices.Chunk(q.requests, len(q.attempts)) {
 		q.prefetchKeys(batch)
-		q.values.ClearValues()
+		now, isClockRunning := q.readBatch(batch)
 		for index := range batch {
-			q.readValues(&batch[index], &q.attempts[index], min(max(budgetSize, scarceRecordSize), MaxRecordSize))
-		}
-		budgetSize -= q.values.GetSize()
-		// One reading covers the batch, because it follows all of its lookups.
-		now, isClockRunning := q.options.Clock.Now(), q.ProbeClock()
-		for index := range batch {
-			if r, current := &batch[index], &q.attempts[index]; q.decideAttempt(r, current, now, isClockRunning) {
+			switch r, current := &batch[index], &q.attempts[index]; {
+			case q.decideAttempt(r, current, now, isClockRunning):
 				q.options.FinishRequest(&r.waiter, &current.Result)
-			} else {
+			case r.requiredIndex != 0 && len(r.keys) > 0 && !current.isAwaitingRound && !q.keptSlots.containsSlot(r.slot):
+				q.waiting.addRequest(r)
+			default:
+				q.keptSlots.addSlot(r.slot)
 				r.keys = q.spareKeys.copyKeys(r.keys)
-				q.requests[heldCount] = *r
-				heldCount++
+				q.requests[keptCount] = *r
+				keptCount++
 			}
 		}
 	}
@@ -176,9 +195,35 @@ func (q *Queue[W]) RunQueue() {
 		q.roundTable.WakeService()
 		q.roundTable = nil
 	}
-	clear(q.requests[heldCount:])
-	clear(q.heldSlots[:])
-	q.requests, q.keys, q.spareKeys = q.requests[:heldCount], q.spareKeys, keyBuffer{q.keys.keys[:0], q.keys.data[:0]}
+	clear(q.requests[keptCount:])
+	q.keys.clearKeys()
+	q.requests, q.keys, q.spareKeys, q.heldSlots, q.keptSlots = q.requests[:keptCount], q.spareKeys, q.keys, slotBits{}, slotBits{}
+}
+
+// finishPrefix ends requests up to the first that must wait, and returns their number.
+func (q *Queue[W]) finishPrefix(requests []request[W]) (finishedCount int) {
+	for batchSize := 1; finishedCount < len(requests); batchSize = len(q.attempts) {
+		batch := requests[finishedCount:min(finishedCount+batchSize, len(requests))]
+		now, isClockRunning := q.readBatch(batch)
+		for index := range batch {
+			if !q.decideAttempt(&batch[index], &q.attempts[index], now, isClockRunning) {
+				return finishedCount
+			}
+			q.options.FinishRequest(&batch[index].waiter, &q.attempts[index].Result)
+			finishedCount++
+		}
+	}
+	return finishedCount
+}
+
+// readBatch sets q.attempts. One clock reading covers them, because it follows all of their lookups.
+func (q *Queue[W]) readBatch(batch []request[W]) (now clock.Reading, isClockRunning bool) {
+	q.values.ClearValues()
+	for index := range batch {
+		q.readValues(&batch[index], &q.attempts[index], min(max(q.budgetSize, scarceRecordSize), MaxRecordSize))
+	}
+	q.budgetSize -= q.values.GetSize()
+	return q.options.Clock.Now(), q.ProbeClock()
 }
 
 func (q *Queue[W]) prefetchKeys(batch []request[W]) {
@@ -186,7 +231,7 @@ func (q *Queue[W]) prefetchKeys(batch []request[W]) {
 		return
 	}
 	for index := range batch {
-		if r := &batch[index]; len(r.keys) > 0 && r.deadline == 0 {
+		if r := &batch[index]; len(r.keys) > 0 && r.holdStartTime == 0 {
 			q.prefetcher.AddKey(r.reader.view, r.keys[0])
 		}
 	}
@@ -195,9 +240,9 @@ func (q *Queue[W]) prefetchKeys(batch []request[W]) {
 
 func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 	view, start := r.reader.view, len(q.values.Values)
-	heldWord, heldBit := &q.heldSlots[r.slot/64], uint64(min(len(r.keys), 1))<<(r.slot%64)
 	if current.isAwaitingRound = r.round.isUnconfirmed(); current.isAwaitingRound {
-		current.viewStatus, *heldWord = kv.ViewPending, *heldWord|heldBit
+		current.viewStatus = kv.ViewPending
+		q.heldSlots.addSlot(r.slot)
 		return
 	}
 	current.viewStatus = view.ReadValues(r.keys, maxSize, &q.values)
@@ -212,14 +257,16 @@ func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 			}
 		}
 	}
-	if current.viewStatus == kv.ViewCurrent && (*heldWord&heldBit != 0 || current.isAwaitingRound) {
+	if current.viewStatus == kv.ViewCurrent && (len(r.keys) > 0 && q.heldSlots.containsSlot(r.slot) || current.isAwaitingRound) {
 		current.viewStatus = kv.ViewPending
 	}
 	switch current.viewStatus {
 	case kv.ViewCurrent:
 		current.Keys, current.Values, current.Lease = r.keys, q.values.Values[start:], published.Lease
 	case kv.ViewPending, kv.ViewLocked:
-		*heldWord |= heldBit
+		if len(r.keys) > 0 {
+			q.heldSlots.addSlot(r.slot)
+		}
 	case kv.ViewUnsupported:
 	}
 }
@@ -227,28 +274,26 @@ func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 // decideAttempt sets current.Status, or returns false if r must wait.
 func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Reading, isClockRunning bool) (isDecided bool) {
 	current.Status, current.CheckTime, current.IsQuorumRead = readlink.StatusUnavailable, now.Raw, r.round.rounds != nil
-	if current.HoldTime = 0; r.deadline != 0 {
-		current.HoldTime = MaxHoldTime - r.deadline.Sub(now.Raw)
+	if current.HoldTime = 0; r.holdStartTime != 0 {
+		current.HoldTime = now.Raw.Sub(r.holdStartTime)
 	}
 	switch lease := &current.Lease; {
 	case !r.reader.isOpen():
 	case current.viewStatus == kv.ViewUnsupported:
 		current.Status = readlink.StatusDeclined
 	case current.viewStatus != kv.ViewCurrent:
-		if r.deadline == 0 {
-			r.deadline = now.Raw.Add(MaxHoldTime)
-		}
+		r.holdStartTime = cmp.Or(r.holdStartTime, now.Raw)
 		if current.isAwaitingRound && isClockRunning {
-			if now.Raw >= r.deadline {
+			if current.HoldTime >= StallTimeout {
 				r.reader.overdueRound = r.round
 			}
-			return now.Raw >= r.deadline
+			return current.HoldTime >= StallTimeout
 		}
 		isStalled := r.reader.detectStall(now.Raw) || !isClockRunning
 		if !isStalled || current.viewStatus == kv.ViewPending && len(r.keys) > 0 {
 			current.Status = readlink.StatusDeclined
 		}
-		return isStalled || now.Raw >= r.deadline
+		return isStalled || current.HoldTime >= MaxHoldTime
 	case lease.Term != r.reader.offer.Term:
 	case current.IsQuorumRead || (len(r.keys) == 0 || r.reader.coversWindow(lease, r.window)) &&
 		(lease.IsValidAt(now) || defect.SharedReadIgnoresExpiry) &&

@@ -2,6 +2,8 @@ package sharedread
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -102,7 +104,7 @@ func TestHeldReadDelaysOnlyItsSlotAndIgnoresLaterCommits(t *testing.T) {
 	l.applySet("{a}1", "new")
 	l.publishKeys("{a}1", "")
 	l.requireResults("{a}1=new; {a}3=", Untimed, "{a}2,{a}1")
-	l.now = l.now.Add(MaxHoldTime)
+	l.now = l.now.Add(StallTimeout)
 	l.requireResults("{a}2,{a}1 declined; {a}1 declined; b=", Untimed, "{a}1", "b")
 }
 
@@ -112,12 +114,14 @@ func TestReadsStopWaitingForALockedTable(t *testing.T) {
 	l.publishKeys("", "")
 	l.state.WithdrawKeys()
 	l.requireResults("", Untimed, "a")
-	l.now = l.now.Add(MaxHoldTime)
+	l.now = l.now.Add(StallTimeout)
 	l.requireResults("a unavailable; b unavailable", Untimed, "b")
 	l.publishKeys("b", "")
 	l.requireResults("a=1", Untimed, "a", "b")
 	l.queue.RemoveReader(l.reader)
 	l.requireResults("b unavailable", Untimed)
+	l.state.SuspendKeys()
+	l.requireResults("a unavailable", Untimed, "a")
 }
 
 func TestReadWaitsForACommitThatOnlyTheServiceKnows(t *testing.T) {
@@ -156,4 +160,40 @@ func TestQueueRefusesInvalidAndExcessReads(t *testing.T) {
 	for index := range maxQueuedCount + 1 {
 		require.Equal(t, index < maxQueuedCount, l.queue.AddRequest(l.reader, nil, 0, ""))
 	}
+}
+
+func TestReadsOfASlotKeepTheirOrderAndSeeEarlierCommits(t *testing.T) {
+	l, random := newTestLeader(t), rand.New(rand.NewPCG(1, 2))
+	var minVersions []int
+	appliedVersion, committedVersion, answeredCount := 0, 0, 0
+	l.applySet("{a}hot", "0")
+	for range 20_000 {
+		switch random.IntN(5) {
+		case 0:
+			l.state.WithdrawKeys()
+		case 1:
+			appliedVersion = committedVersion
+			l.applySet("{a}hot", strconv.Itoa(appliedVersion))
+		case 2:
+			committedVersion = max(committedVersion, appliedVersion+random.IntN(2))
+			l.publishKeys([]string{"", "{a}hot"}[committedVersion-appliedVersion], "")
+		default:
+			for range random.IntN(40) {
+				isHot := random.IntN(2)
+				require.True(t, l.queue.AddRequest(l.reader, [][]byte{[]byte([]string{"{a}cold", "{a}hot"}[isHot])}, 0, strconv.Itoa(len(minVersions))))
+				minVersions = append(minVersions, isHot*committedVersion)
+			}
+		}
+		l.queue.RunQueue()
+		for _, result := range l.results {
+			value, isNext := strings.CutPrefix(result, strconv.Itoa(answeredCount)+"=")
+			require.True(t, isNext, "expected read %d, actual %s", answeredCount, result)
+			actualVersion, _ := strconv.Atoi(value)
+			require.GreaterOrEqual(t, actualVersion, minVersions[answeredCount])
+			answeredCount++
+		}
+		l.results = nil
+	}
+	require.Greater(t, answeredCount, len(minVersions)-1000)
+	require.Equal(t, len(minVersions)-answeredCount, len(l.queue.requests)+l.queue.waiting.keyCount)
 }

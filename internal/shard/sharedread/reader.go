@@ -22,7 +22,7 @@ type Reader struct {
 	commits *grant.CommitTable
 	commit  *grant.Commit
 	grantID raft.GrantID
-	// overdueRound, unless its rounds is nil, was not confirmed within MaxHoldTime.
+	// overdueRound, unless its rounds is nil, was not confirmed within StallTimeout.
 	overdueRound awaitedRound
 	// Reads have waited for the successor of awaitedSequence since waitStartTime.
 	awaitedSequence uint64
@@ -111,10 +111,10 @@ func (r *Reader) isOpen() bool {
 	return !r.view.IsClosed() && (r.isOwnerAlive() || defect.SharedReadIgnoresOwner)
 }
 
-// detectStall is called for a read that must wait. It reports whether the node has published nothing for MaxHoldTime.
+// detectStall is called for a read that must wait. It reports whether the node has no lease, or has published nothing for StallTimeout.
 func (r *Reader) detectStall(now clock.Instant) bool {
 	if sequence := r.view.LoadSequence(); sequence != r.awaitedSequence {
 		r.awaitedSequence, r.waitStartTime = sequence, now
 	}
-	return now.Sub(r.waitStartTime) >= MaxHoldTime
+	return now.Sub(r.waitStartTime) >= StallTimeout || r.view.IsSuspended()
 }
