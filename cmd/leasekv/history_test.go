@@ -66,7 +66,7 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 			foreignDirectory := supervisor.Directory(filepath.Join(d.directory, "c"))
 			var foreignMembers []byte
 			testcluster.WaitUntil(t, func() (err error) {
-				foreignMembers, err = os.ReadFile(foreignDirectory.GetMembersFile())
+				foreignMembers, err = os.ReadFile(string(foreignDirectory.GetDocumentCache()))
 				return err
 			})
 			archive := d.moveDirectories(machines)
@@ -101,12 +101,12 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 			d.moveDirectories(map[string]*supervisor.Process{"b": machines["b"]})
 			d.startMachine("b")
 			testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", "--force", "--config", d.clusterFile), "another init or restore")
-			// The members file of the first history stays.
+			// The document of the first history stays.
 			require.NoError(t, foreignMachine.Stop())
 			for _, node := range cluster.GetMachineNodes("c") {
 				require.NoError(t, os.RemoveAll(foreignDirectory.GetNodeDirectory(node.ID)))
 			}
-			require.NoError(t, os.WriteFile(foreignDirectory.GetMembersFile(), foreignMembers, 0o600))
+			require.NoError(t, os.WriteFile(string(foreignDirectory.GetDocumentCache()), foreignMembers, 0o600))
 			d.startMachine("c")
 			d.runCommand("recover", "--force")
 			requireKey(t, d.client, 1, "second")

@@ -20,7 +20,7 @@ import (
 func TestLocalLeavesNoProcessAndReopens(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	directory := string(cluster.Directory)
-	requireProcessCount(t, directory, 10) // The supervisor, 6 nodes and 3 gateways.
+	requireProcessCount(t, directory, 13) // The supervisor, 6 nodes, 3 gateways and the configuration group.
 
 	writeKey(t, cluster.Admin, 1, "before SIGTERM")
 	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))

@@ -7,14 +7,24 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/stretchr/testify/require"
 )
 
 func TestMachineRebuildsATruncatedMembersFile(t *testing.T) {
+	testcluster.DisableAdoption(t)
+	rebuildTruncatedFile(t, "members.json")
+}
+
+func TestMachineRebuildsATruncatedDocument(t *testing.T) {
+	rebuildTruncatedFile(t, "configuration/document")
+}
+
+func rebuildTruncatedFile(t *testing.T, path string) {
 	d := newDeployment(t)
 	original, machines := d.client.GetCluster().Format(), d.startMachinesByName()
 	d.runCommand("init")
@@ -28,7 +38,7 @@ func TestMachineRebuildsATruncatedMembersFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(d.clusterFile, original, 0o600))
 	for _, name := range []string{"a", "d"} {
 		require.NoError(t, machines[name].Stop())
-		require.NoError(t, os.Truncate(filepath.Join(d.directory, name, "members.json"), 20))
+		require.NoError(t, os.Truncate(filepath.Join(d.directory, name, path), 20))
 		machines[name] = d.startMachine(name)
 		waitUntilHealthy(t, d.client)
 		requireKey(t, d.client, 1, "value")
@@ -128,7 +138,8 @@ func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
 		testcluster.WaitForValue(t, fmt.Sprint(*expected), func() string {
 			base, err := topology.LoadCluster(map[string]string{"retired": original.clusterFile, "spare": d.clusterFile}[name])
 			require.NoError(t, err)
-			stored, err := base.MergeMembersFile(supervisor.Directory(filepath.Join(d.directory, name)).GetMembersFile())
+			directory := supervisor.Directory(filepath.Join(d.directory, name))
+			stored, _, err := supervisor.LoadMachineCluster(base, directory.GetDocumentCache(), directory.GetMembersFile())
 			require.NoError(t, err)
 			return fmt.Sprint(stored.Incarnation)
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
@@ -21,7 +22,7 @@ func addLearner(t *testing.T, cluster *testcluster.Cluster) (*adminclient.Client
 		ID: next.GetLastNodeID() + 1, Machine: "new", Host: next.Nodes[0].Host, IsLearner: true,
 		ClientPort: port, PeerPort: port + 1, AdminPort: port + 2,
 	}
-	next.Nodes = append(next.Nodes, learner)
+	next.Nodes, next.GroupEpoch = append(next.Nodes, learner), configuration.FirstEpoch
 	testcluster.WaitUntil(t, func() error { return cluster.Admin.ChangeLayout(t.Context(), cluster.WaitForLeader(0), next) })
 	client := cluster.Admin.WithCluster(cluster.Topology.MergeLayouts(next))
 	waitUntilHealthy(t, client)

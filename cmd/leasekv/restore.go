@@ -42,12 +42,9 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			}
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
-			configured, err := readCurrentMembers(ctx, options.Client, source.Manifest, len(shards) == 0)
-			if err != nil {
-				return fmt.Errorf("nothing was modified, because the shards may have members that this command does not know: %w", err)
-			}
+			configured := options.Client
 			configured.SaveIncarnation = flags.newIncarnationSaver(command)
-			options.Client = configured.WithPeerLayouts(ctx)
+			options.Client = backup.FindNewestDocument(ctx, configured.WithPeerLayouts(ctx))
 			if len(shards) > 0 && !allowsForeignBackup {
 				if err := source.CheckSource(ctx, options.Client); err != nil {
 					return fmt.Errorf("%w; nothing was modified: check --input, or add --allow-foreign-backup to load it anyway", err)

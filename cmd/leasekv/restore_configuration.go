@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,32 +12,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-// readCurrentMembers returns client with the current document, which lists every possible voter. A full
-// restore into empty nodes needs none, because it creates another incarnation.
-func readCurrentMembers(ctx context.Context, client *adminclient.Client, source *backup.Manifest, isFullRestore bool) (*adminclient.Client, error) {
-	if client.GetDocument() == nil {
-		if isFullRestore || source.Configuration == nil || source.ClusterID != client.GetCluster().ID {
-			return client, nil
-		}
-		if !slices.ContainsFunc(client.GetClusterStatus(ctx).ListHistories(), func(history raft.History) bool { return history.Origin != source.Origin }) {
-			return nil, errors.New("the cluster has a configuration group, but no responding node knows it: use a current address, or omit --shard to create another incarnation")
-		}
-		return client, nil
-	}
-	store, err := adminclient.NewDocumentStore(client)
-	if err != nil {
-		return nil, err
-	}
-	if store.ConfirmDocument(ctx) != nil && (!isFullRestore || len(store.GetClient().GetClusterStatus(ctx).ListHistories()) > 0) {
-		_, err = store.ReadDocument(ctx)
-	}
-	return store.GetClient(), err
-}
 
 // isWhollyRestored reports whether a restore of some shards has finished an interrupted one of all.
 func isWhollyRestored(ctx context.Context, client *adminclient.Client) bool {

@@ -8,7 +8,7 @@
 
 **What remains.** If no real member reaches a listed node, the listed nodes have the same disks and messages as in a run in which the shard never moved and lost every disk. There `restore` must work. The operator's current cluster file avoids that.
 
-**Tests.** `TestFirstClusterFileCannotReplaceAShardThatHasMoved`, on real processes. The remainder is the expected failure `restore_replaces_unreachable_moved_shard`.
+**Tests.** `TestFirstClusterFileCannotReplaceAShardThatHasMoved`, on real processes. The [configuration group](../configuration-group.md) later closed the remainder (`TestOutdatedClusterFileReplacesNoShardThatHasMoved`): where no node knows the group, only another incarnation can start.
 
 **Cost.** One more query of each node, which takes 2 s if a node is silent. `restore` and `recover --start-empty` also wait two redial intervals, 2 s by default, for members to connect. Empty nodes of an older build report nothing.
 

@@ -188,6 +188,13 @@ groups:
         annotations:
           summary: "The certificate of machine {{ $labels.machine }} expires within 21 days."
 
+      - alert: LeasekvConfigurationGroupDown
+        expr: max by (job) (leasekv_configuration_group_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The configuration group has no leader, so members, settings and users cannot change."
+
       - alert: LeasekvSecurityReloadFailed
         expr: max by (job, machine) (leasekv_security_reload_failed) == 1
         for: 2m

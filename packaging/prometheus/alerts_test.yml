@@ -325,3 +325,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: warning, machine: m1}
             exp_annotations: {summary: "More than 1% of the writes that machine m1 leads take over 250 ms."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_configuration_group_up{job="leasekv",machine="m1"}', values: 0x40}
+      - {series: 'leasekv_configuration_group_up{job="leasekv",machine="m2"}', values: 1x10 0x30}
+    alert_rule_test:
+      - alertname: LeasekvConfigurationGroupDown
+        eval_time: 4m
+      - alertname: LeasekvConfigurationGroupDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning}
+            exp_annotations: {summary: "The configuration group has no leader, so members, settings and users cannot change."}

@@ -26,7 +26,6 @@ var knownIssues = []knownIssue{
 	{script: "rueidis_splits_retried_call", variant: "default", isRace: true},
 	{script: "foreign_whole_shard", variant: "reboot", lacksIdentityFile: true},
 	{script: "foreign_directories_without_origin", variant: "majority"},
-	{script: "restore_replaces_unreachable_moved_shard", variant: "default", lacksIdentityFile: true},
 	{script: "survivor_returns_after_undo", variant: "default"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},

@@ -56,6 +56,7 @@ func TestMachineStartsAlthoughItsRemovedNodeCannotBind(t *testing.T) {
 }
 
 func TestLearnerGivesUpPortsThatAnotherShardHasTaken(t *testing.T) {
+	testcluster.DisableAdoption(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: topology.ProfileDefault})
 	directory, port := "--data-dir="+string(cluster.Directory), testcluster.ReservePorts(t, 1)

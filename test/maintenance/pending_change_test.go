@@ -16,6 +16,7 @@ import (
 )
 
 func TestPlanIncludesTheUncommittedStepOfAnInterruptedCommand(t *testing.T) {
+	testcluster.DisableAdoption(t)
 	t.Parallel()
 	ctx, cluster := testcluster.NewContext(t), testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
 	leader, interrupted := cluster.WaitForLeader(0), cluster.Topology.GetLayout(0).GetNextRevision()
@@ -33,6 +34,7 @@ func TestPlanIncludesTheUncommittedStepOfAnInterruptedCommand(t *testing.T) {
 }
 
 func TestChangeContinuesALateStepOfItsInterruptedRun(t *testing.T) {
+	testcluster.DisableAdoption(t)
 	t.Parallel()
 	ctx, cluster := testcluster.NewContext(t), testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
 	machine, port := topology.NewLocalMachines(4)[3], testcluster.ReservePorts(t, 1)

@@ -146,6 +146,9 @@ func upgradeStoppedCluster(t *testing.T, released, current binaryPath) {
 	}
 	c.waitForNewestFeatureVersion()
 	load.requireAccounts(c)
+	c.requireSuccess(current, "adopt")
+	c.requireSuccess(current, "drain", machineNames[0])
+	load.requireAccounts(c)
 }
 
 func TestRestoreOfReleasedBackup(t *testing.T) { runForEachRelease(t, restoreReleasedBackup) }

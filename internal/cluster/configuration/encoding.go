@@ -97,6 +97,7 @@ var planFields = wire.TaggedFields[Plan]{
 	wire.NewUintField(13, math.MaxInt, func(p *Plan) *int { return &p.StepCount }),
 	wire.NewRepeatedField(14, func(p *Plan) *[]string { return &p.Log }, wire.TaggedFields[string]{wire.NewStringField(1, func(line *string) *string { return line })}),
 	wire.NewUintField(15, math.MaxInt, func(p *Plan) *int { return &p.LineCount }),
+	wire.NewUintField(16, math.MaxUint16, func(p *Plan) *int { return &p.BasePort }),
 }
 
 var documentFields = wire.TaggedFields[Document]{

@@ -44,7 +44,7 @@ func (d *Document) placeGroup(isRunning func(machine string) bool) error {
 	candidates := slices.DeleteFunc(d.listUsedMachines(), func(machine topology.Machine) bool { return !isRunning(machine.Name) })
 	var group topology.Layout
 	for size := max(1, min(d.computeGroupSize(), len(candidates))); len(group.Nodes) < size; {
-		node, err := d.newGroupNode(candidates, group.Nodes, size, raft.NodeID(groupNodeIDOffset+1+len(group.Nodes)))
+		node, err := d.newGroupNode(candidates, group.Nodes, size, raft.NodeID(groupNodeIDOffset+1+len(group.Nodes)), 0)
 		if err != nil {
 			return err
 		}
@@ -56,8 +56,8 @@ func (d *Document) placeGroup(isRunning func(machine string) bool) error {
 }
 
 // PlanGroupChange returns the next change that keeps the group on the machines of the shards, with their size and spread
-// over the zones. It returns nil if there is none that the running machines permit.
-func (d *Document) PlanGroupChange(isRunning func(machine string) bool) *Change {
+// over the zones. It returns nil if there is none that the running machines permit. basePort is that of Plan.
+func (d *Document) PlanGroupChange(isRunning func(machine string) bool, basePort int) *Change {
 	used, size := d.listUsedMachines(), d.computeGroupSize()
 	candidates := slices.DeleteFunc(slices.Clone(used), func(machine topology.Machine) bool {
 		return topology.HasMachine(d.Group.Nodes, machine.Name) || !isRunning(machine.Name)
@@ -73,7 +73,7 @@ func (d *Document) PlanGroupChange(isRunning func(machine string) bool) *Change 
 	if index >= 0 {
 		others, replaced = slices.Delete(slices.Clone(nodes), index, index+1), nodes[index].ID
 	}
-	added, err := d.newGroupNode(candidates, others, size, d.Group.GetLastNodeID()+1)
+	added, err := d.newGroupNode(candidates, others, size, d.Group.GetLastNodeID()+1, basePort)
 	added.Replaces = replaced
 	switch {
 	case isOptional && (err != nil || topology.CountZoneVoters(append(others, added)).ComputeDeficit() >= zoneCounts.ComputeDeficit()):
@@ -92,7 +92,7 @@ func (d *Document) PlanGroupChange(isRunning func(machine string) bool) *Change 
 }
 
 // newGroupNode returns a node without a client port. Its ClientPort repeats AdminPort, because layouts need one.
-func (d *Document) newGroupNode(candidates []topology.Machine, others []topology.Node, size int, id raft.NodeID) (topology.Node, error) {
+func (d *Document) newGroupNode(candidates []topology.Machine, others []topology.Node, size int, id raft.NodeID, basePort int) (topology.Node, error) {
 	machine, found := topology.Allocator{}.ChooseMachine(candidates, 0, others, size)
 	if !found {
 		return topology.Node{}, errors.New("no running machine can take a node of the configuration group")
@@ -101,7 +101,7 @@ func (d *Document) newGroupNode(candidates []topology.Machine, others []topology
 	if err != nil {
 		return topology.Node{}, err
 	}
-	ports := listFreePorts(cluster, append(d.ListPossibleNodes(), others...), machine.Host)
+	ports := listFreePorts(cluster, append(d.ListPossibleNodes(), others...), machine.Host, basePort)
 	if len(ports) < groupPortCount {
 		return topology.Node{}, fmt.Errorf("host %s has no free ports for the configuration group", machine.Host)
 	}
@@ -113,9 +113,9 @@ func (d *Document) newGroupNode(candidates []topology.Machine, others []topology
 
 const groupPortCount = 2
 
-// listFreePorts prefers the highest free ports of the range that the cluster has had since its generation, which firewalls
+// Without a basePort, listFreePorts prefers the highest free ports of the range that the cluster has had since its generation, which firewalls
 // already admit. On a host with several machines, that range extends to the first gateway port, to leave space for monitor ports.
-func listFreePorts(cluster *topology.Cluster, nodes []topology.Node, host string) (ports []int) {
+func listFreePorts(cluster *topology.Cluster, nodes []topology.Node, host string, basePort int) (ports []int) {
 	nodeCount, isUsed, lowest := cluster.ShardCount*cluster.ReplicaCount, map[int]bool{}, math.MaxUint16
 	for _, node := range nodes {
 		for _, port := range node.ListPorts() {
@@ -126,12 +126,15 @@ func listFreePorts(cluster *topology.Cluster, nodes []topology.Node, host string
 	if topology.IsLoopback(host) || countHostMachines(cluster, host) > 1 {
 		count = max(count, topology.MinMonitorPortGap)
 	}
+	if basePort != 0 {
+		first, count = basePort, 0
+	}
 	for offset := 0; len(ports) < groupPortCount && offset < math.MaxUint16; offset++ {
 		port := first + offset
 		if offset < count {
 			port = first + count - 1 - offset
 		}
-		if !isUsed[port] && !isMachinePort(cluster, host, port) && port <= math.MaxUint16 {
+		if !isUsed[port] && !isMachinePort(cluster, host, port) && (basePort == 0 || !cluster.IsMachinePort(port)) && port <= math.MaxUint16 {
 			ports = append(ports, port)
 		}
 	}

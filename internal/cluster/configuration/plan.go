@@ -40,6 +40,8 @@ type Plan struct {
 	// Command is the one that made the plan. Repeating it follows the running plan.
 	Command     string
 	Parallelism int
+	// BasePort, unless 0, is the lowest port of new nodes of the configuration group.
+	BasePort int
 	// Changes holds the shards that are not finished.
 	Changes []Change
 	// DrainedMachine, unless empty, has IsDrained copied to its nodes.

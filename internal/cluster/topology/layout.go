@@ -170,8 +170,7 @@ func (c *Cluster) ValidateChange(next Layout) error {
 		return err
 	}
 	current := c.GetLayout(next.Shard)
-	// The replacement of a single voter passes through two.
-	if next.CountVoters() == 1 && (current.CountVoters() > 2 || current.CountVoters() == 2 && !current.HasReplacingVoter()) {
+	if next.FallsToOneVoter(current) {
 		return fmt.Errorf("shard %d would have one voter, which puts its majority on one machine", next.Shard)
 	}
 	if err := next.CheckAddresses(current); err != nil {
@@ -191,6 +190,11 @@ func (c *Cluster) ValidateChange(next Layout) error {
 		}
 	}
 	return cmp.Or(c.checkAlone(next), c.checkJoinedMachinePorts(next))
+}
+
+// FallsToOneVoter reports whether l leaves one of the several voters of current. The replacement of a single voter passes through two.
+func (l Layout) FallsToOneVoter(current Layout) bool {
+	return l.CountVoters() == 1 && (current.CountVoters() > 2 || current.CountVoters() == 2 && !current.HasReplacingVoter())
 }
 
 // CheckAddresses returns an error if l gives a member of current another machine, host or port.

@@ -8,8 +8,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// incarnationChangePaths are the steps by which a node takes a new incarnation. The node checks each of them itself.
-var incarnationChangePaths = []string{adminapi.OriginPath, adminapi.PreparePath, adminapi.ActivatePath, adminapi.FencePath}
+// incarnationChangePaths are the steps by which a node takes a new incarnation, and its document. The node checks each of them itself.
+var incarnationChangePaths = []string{adminapi.OriginPath, adminapi.PreparePath, adminapi.ActivatePath, adminapi.FencePath, adminapi.OfferPath}
 
 // checkIncarnation refuses a change by a command of another incarnation. Queries pass, so that status can describe a foreign node.
 func (h *handler) checkIncarnation(request *http.Request) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,9 @@ func (s *DocumentStore) ConfirmDocument(ctx context.Context) error {
 	if isConfirmed.Load() {
 		return nil
 	}
+	// The group may have moved, or have been replaced.
+	report, _ := client.FetchNewerDocument(ctx, client.cluster.Nodes[rand.IntN(len(client.cluster.Nodes))], client.document.Revision)
+	err = cmp.Or(s.ObserveDocument(report.Document), err)
 	advice := "start its machines, or see leasekv recover"
 	if s.GetClient().document.Revision.Index == 0 {
 		advice = "finish its start with leasekv adopt"

@@ -59,11 +59,12 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 // FindUsersInEffect prefers the operator's file to users that a command has shared only if it was edited later, and a node uses it.
 func (c *Client) FindUsersInEffect(ctx context.Context, document *configuration.Document) (*security.Users, error) {
 	own, ownErr := adminapi.GetSecurityDirectory(c.cluster).ReadUsers()
-	stored, storedErr := security.ParseUsers([]byte(document.Users))
+	hasOwn := ownErr == nil
+	stored, err := security.ParseUsers([]byte(document.Users))
 	switch {
-	case storedErr != nil || ownErr == nil && !stored.IsShared():
+	case err != nil || hasOwn && !stored.IsShared():
 		return own, ownErr
-	case ownErr != nil || security.SelectUsers(own, document.Users) != own:
+	case !hasOwn || security.SelectUsers(own, document.Users) != own:
 		return stored, nil
 	}
 	for _, shard := range c.GetClusterStatus(ctx).Shards {

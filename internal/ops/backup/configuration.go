@@ -2,9 +2,13 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // addConfiguration takes the newest copy of the document that it finds, because a backup must not depend on the configuration group.
@@ -19,4 +23,41 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) {
 	document := store.GetClient().GetDocument().Clone()
 	document.Plans = nil
 	m.FormatVersion, m.Configuration = configurationFormatVersion, configuration.EncodeDocument(document)
+}
+
+// FindNewestDocument returns client with the newest document of the responding nodes.
+func FindNewestDocument(ctx context.Context, client *adminclient.Client) *adminclient.Client {
+	if client.GetDocument() == nil {
+		client, _ = client.DiscoverClient(ctx) // The caller's next step reports the nodes that do not respond.
+	}
+	store, err := adminclient.NewDocumentStore(client)
+	if err != nil {
+		return client
+	}
+	_ = store.ConfirmDocument(ctx) // checkMembersAreCurrent decides whether that is needed.
+	return store.GetClient()
+}
+
+// checkMembersAreCurrent returns an error unless targets include every node that the configuration group lists for
+// shards. A full restore into empty nodes needs no group, because it creates another incarnation.
+func (b *Backup) checkMembersAreCurrent(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget, isFullRestore bool) error {
+	histories := client.GetClusterStatus(ctx).ListHistories()
+	if client.GetDocument() == nil || isFullRestore && len(histories) == 0 {
+		isOtherIncarnation := slices.ContainsFunc(histories, func(history raft.History) bool { return history.Origin != b.Manifest.Origin })
+		if isFullRestore || isOtherIncarnation || b.Manifest.Configuration == nil || b.Manifest.ClusterID != client.GetCluster().ID {
+			return nil
+		}
+		return errors.New("the cluster has a configuration group, but no responding node knows it: use a current address, or omit --shard to create another incarnation")
+	}
+	store, err := adminclient.NewDocumentStore(client)
+	if err != nil {
+		return err
+	}
+	document, err := store.ReadDocument(ctx)
+	for _, shard := range shards {
+		if err == nil && document.FindLayout(shard).Revision.Number > targets[shard].layout.Revision.Number {
+			err = fmt.Errorf("shard %d has changed meanwhile: run the command again", shard)
+		}
+	}
+	return err
 }

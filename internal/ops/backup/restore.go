@@ -29,6 +29,7 @@ var errIncomplete = errors.New("the restore is incomplete, and the shards that i
 //
 // It fences every shard before it loads any, so that none answers from an empty state meanwhile.
 func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []int) error {
+	isFullRestore := len(shards) == 0
 	shards = selectShards(options.Client.GetCluster(), shards)
 	if err := b.checkMemoryLimit(ctx, options, shards); err != nil {
 		return err
@@ -41,6 +42,9 @@ func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []in
 	targets, err := inspectTargets(ctx, options.Client, shards)
 	if err != nil {
 		return err
+	}
+	if err := b.checkMembersAreCurrent(ctx, options.Client, shards, targets, isFullRestore); err != nil {
+		return fmt.Errorf("nothing was modified, because the shards may have members that this command does not know: %w", err)
 	}
 	return b.restoreTargets(ctx, options, shards, targets)
 }

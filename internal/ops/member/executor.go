@@ -44,7 +44,7 @@ func ExecuteChanges(ctx context.Context, run *reconciler.Run) error {
 	if err != nil || plan.Kind != configuration.KindMembers {
 		return err
 	}
-	if run.GetClient().GetDocument().PlanGroupChange(func(string) bool { return true }) == nil {
+	if run.GetClient().GetDocument().PlanGroupChange(func(string) bool { return true }, plan.BasePort) == nil {
 		return nil
 	}
 	running := newPlanOperator(ctx, run, run.GetClient()).fetchListenHosts(ctx)

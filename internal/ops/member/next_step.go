@@ -22,7 +22,7 @@ func computeNextStep(document *configuration.Document, plan *configuration.Plan,
 	if isFenced || !plan.IsCancelled {
 		steps = computeSteps(current, computeTarget(document, plan, change, isRunning))
 	}
-	if len(steps) > 0 {
+	if len(steps) > 0 && !steps[0].layout.FallsToOneVoter(current) {
 		next = steps[0]
 	} else if isFenced && current.GroupEpoch == document.Revision.Epoch {
 		return step{}, false
@@ -78,15 +78,19 @@ func recordStep(document *configuration.Document, plan *configuration.Plan, shar
 
 // finishChange removes the plan's change of shard, unless document gives it a further step.
 func finishChange(document *configuration.Document, plan *configuration.Plan, shard int) {
-	if _, found := computeNextStep(document, plan, shard, func(topology.Node) bool { return true }); !found {
-		plan.RemoveChange(shard)
+	if _, found := computeNextStep(document, plan, shard, func(topology.Node) bool { return true }); found {
+		return
 	}
+	if change := plan.FindChange(shard); change != nil && len(change.Targets) > 0 {
+		plan.Error = configuration.FormatShard(shard) + " has lost voters meanwhile, and would be left with one"
+	}
+	plan.RemoveChange(shard)
 }
 
 // addGroupChange lets a plan whose shards are finished move the configuration group after them.
 func addGroupChange(document *configuration.Document, plan *configuration.Plan, isRunning func(machine string) bool) {
 	isBusy := slices.ContainsFunc(document.Plans, func(other configuration.Plan) bool { return other.FindChange(configuration.GroupShard) != nil })
-	if change := document.PlanGroupChange(isRunning); change != nil && !isBusy && !plan.IsCancelled {
+	if change := document.PlanGroupChange(isRunning, plan.BasePort); change != nil && !isBusy && !plan.IsCancelled {
 		document.AddChanges(plan, *change)
 	}
 }

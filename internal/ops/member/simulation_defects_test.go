@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
 func TestEveryDefectIsDetected(t *testing.T) {

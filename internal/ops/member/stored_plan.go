@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -68,7 +69,9 @@ func (o *Operator) storePlan(ctx context.Context, plan *Plan, steps [][]step) er
 func (o *Operator) followPlans(ctx context.Context, ids ...uint64) error {
 	defer o.mergeDocument()
 	for _, id := range ids {
-		if err := reconciler.FollowPlan(ctx, o.store, id, o.reportPlanLine); err != nil {
+		if err := reconciler.FollowPlan(ctx, o.store, id, o.reportPlanLine); errors.Is(err, reconciler.ErrCancelled) {
+			return fmt.Errorf("%w: %w", err, ErrConcurrentChange)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,9 @@ func (p *Plan) addToDocument(document *configuration.Document, steps [][]step, s
 			*recorded = layout
 		}
 	}
+	if p.BasePort != NewPlan(p.cluster).BasePort {
+		stored.BasePort = p.BasePort
+	}
 	document.AddMachines(p.cluster.Machines)
 	for name, zone := range p.changedZones {
 		document.FindMachine(name).Zone = zone
@@ -46,7 +49,7 @@ func (p *Plan) addToDocument(document *configuration.Document, steps [][]step, s
 	} else if awaitedIDs, err = p.fillMemberChanges(document, steps, &stored); err != nil {
 		return nil, err
 	}
-	if len(stored.Changes) > 0 || stored.Kind == configuration.KindMembers && document.PlanGroupChange(func(string) bool { return true }) != nil {
+	if len(stored.Changes) > 0 || stored.Kind == configuration.KindMembers && document.PlanGroupChange(func(string) bool { return true }, stored.BasePort) != nil {
 		awaitedIDs = slices.Insert(awaitedIDs, 0, document.AddPlan(stored).ID)
 	}
 	return awaitedIDs, nil

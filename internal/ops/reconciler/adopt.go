@@ -165,4 +165,4 @@ func (s survey) startGroup(ctx context.Context, document *configuration.Document
 const AdoptionVariable = "LEASEKV_ADOPT"
 
 // IsAdoptionAutomatic reads AdoptionVariable.
-func IsAdoptionAutomatic() bool { return os.Getenv(AdoptionVariable) == "1" }
+func IsAdoptionAutomatic() bool { return os.Getenv(AdoptionVariable) != "0" }

@@ -95,18 +95,22 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 		nodes = append(nodes, shardNode)
 	}
 	var mutex sync.Mutex
-	newest, leaderMachine, hasOtherIncarnation := known, "", false
+	newest, leaderMachine, hasLeader, hasOtherIncarnation := known, "", false, false
 	pollErr := adminclient.ForEachNode(nodes, func(node topology.Node) error {
 		report, err := client.FetchNewerDocument(ctx, node, known.GetRevision())
 		mutex.Lock()
 		defer mutex.Unlock()
-		if newest.GetRevision().IsBefore(report.Document.GetRevision()) && report.Document.Incarnation == client.GetCluster().Incarnation {
+		// Only an operator's command can have offered a document to an empty node of a machine without an incarnation.
+		isOwn, incarnation := s.machineName == "" || s.machineName == node.Machine, client.GetCluster().Incarnation
+		isOffered := isOwn && known == nil && incarnation == 0 && report.Incarnation == nil
+		if newest.GetRevision().IsBefore(report.Document.GetRevision()) && (report.Document.Incarnation == incarnation || isOffered) {
 			newest = report.Document
 		}
 		if report.HasLeader {
+			hasLeader = true
 			s.groupLeaderTime.Store(new(time.Now()))
 		}
-		if report.IsLeader && (s.machineName == "" || s.machineName == node.Machine) {
+		if report.IsLeader && isOwn {
 			leaderMachine = node.Machine
 		}
 		if node == shardNode && report.Incarnation != nil {
@@ -120,7 +124,22 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 	if hasOtherIncarnation && known != nil {
 		err = errors.Join(err, s.updateIncarnation(ctx))
 	}
+	if known != nil && asksShard && !hasLeader {
+		s.followShardLayout(ctx, shardNode)
+	}
 	return pollErr == nil, errors.Join(err, s.updateReconciler(ctx, leaderMachine))
+}
+
+// followShardLayout helps a machine whose document names no running node of the group. What node has heard
+// from its own shard stops it if it was removed, and gives further addresses to ask for a document.
+func (s *nodeSet) followShardLayout(ctx context.Context, node topology.Node) {
+	current := s.cluster.Load()
+	if !slices.Contains(s.selectNodes(current), node) {
+		return
+	}
+	if next, err := s.client.WithCluster(current).FetchCluster(ctx, node); err == nil && next != current {
+		s.updateProcesses(ctx, next)
+	}
 }
 
 // applyDocument saves the document first, because a new node reads its own ports from it.
@@ -130,7 +149,7 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	if err == nil {
 		err = s.Directory.GetDocumentCache().SaveDocument(document)
 	}
-	if err == nil && (!slices.Equal(cluster.Revisions, previous.Revisions) || len(cluster.Machines) != len(previous.Machines)) {
+	if err == nil && (!hasEqualLayouts(document, s.document.Load()) || len(cluster.Machines) != len(previous.Machines)) {
 		err = s.updateLocalFiles(cluster)
 	}
 	if err != nil {
@@ -148,6 +167,10 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	default:
 	}
 	return os.RemoveAll(s.Directory.GetMembersFile())
+}
+
+func hasEqualLayouts(document, previous *configuration.Document) bool {
+	return previous != nil && slices.EqualFunc(document.Shards, previous.Shards, func(a, b configuration.Shard) bool { return a.Layout.Revision == b.Layout.Revision })
 }
 
 // discardDocument runs when the machine takes another incarnation.

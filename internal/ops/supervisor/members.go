@@ -71,18 +71,14 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 			nodes = current.Nodes
 		}
 		polled := nodes[selector%len(nodes)]
-		isUseful, err := true, error(nil)
+		hasData, err := true, error(nil)
 		if hasDocument {
 			interval = documentPollInterval
 		} else {
-			isUseful, err = s.pollLayouts(ctx, polled)
+			hasData, err = s.pollLayouts(ctx, polled)
 		}
-		if isUseful {
-			var documentErr error
-			isUseful, documentErr = s.pollDocument(ctx, polled, !hasDocument || pollIndex%4 < 2, selector)
-			err = errors.Join(err, documentErr)
-		}
-		if !isUseful || pollIndex%pollsPerSelection == 0 {
+		haveResponded, documentErr := s.pollDocument(ctx, polled, !hasDocument || pollIndex%4 < 2, selector)
+		if err = errors.Join(err, documentErr); !hasData || !haveResponded || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
 		if s.cluster.Load().Incarnation != current.Incarnation {
@@ -164,8 +160,9 @@ func (s *nodeSet) updateProcesses(ctx context.Context, cluster *topology.Cluster
 			delete(s.stopFunctions, id)
 		}
 	}
+	document := s.document.Load()
 	for _, node := range nodes {
-		if s.stopFunctions[node.ID] == nil {
+		if s.stopFunctions[node.ID] == nil && (document == nil || document.FindLayout(node.Shard).FindNode(node.ID) != nil) {
 			s.Logger.Info("starting a new node", "node", node.ID, "shard", node.Shard)
 			s.startNode(ctx, node)
 		}

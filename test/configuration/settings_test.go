@@ -1,0 +1,102 @@
+package configuration
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+)
+
+func TestSettingsChangeWithoutAFailedRequest(t *testing.T) {
+	c := startCluster(t)
+	client := c.getClient()
+	node := client.GetCluster().Nodes[0]
+	before, err := client.GetStatus(t.Context(), node)
+	require.NoError(t, err)
+	finishLoad := c.startLoad()
+
+	assert.Regexp(t, `memory_limit_mib +64 +setting set\n`, c.requireSuccess("setting", "set", "memory_limit_mib=64"))
+	after, err := client.GetStatus(t.Context(), node)
+	require.NoError(t, err)
+	assert.Equal(t, before.InstanceID, after.InstanceID)
+	assert.Contains(t, c.sendCommand(node.GetClientAddress(), "", "INFO"), fmt.Sprint("maxmemory:", 64<<20))
+
+	assert.Contains(t, c.requireFailure("setting", "set", "request_timeout=3"), "must be a duration with a unit")
+	assert.Regexp(t, `request_timeout +3s +setting set\n`, c.requireSuccess("setting", "set", "request_timeout=3s"))
+	for _, node := range client.GetCluster().Nodes {
+		assert.Contains(t, c.sendCommand(node.GetClientAddress(), "", "CONFIG", "GET", "request_timeout"), "3s")
+	}
+	finishLoad()
+}
+
+func TestUsersAndSettingsReachGatewaysAndAMachineThatWasDown(t *testing.T) {
+	c := startCluster(t, "--tls")
+	c.requireSuccess("certs", "gateway", "application", "--host=127.0.0.1")
+	addresses := []string{
+		c.getClient().GetCluster().Nodes[0].GetClientAddress(), c.getGatewayAddress("m2"), fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1)),
+	}
+	require.NoError(t, testcluster.StartCommand(t, "gateway", "--seeds", addresses[0], "--listen", addresses[2], "--security-dir", c.getPath("first/security"),
+		"--certificate", c.getPath("operator/security/gateway-application.pem")).WaitUntilReady(testcluster.NewContext(t)))
+	c.requireSuccess("user", "add", "former", "read-write")
+	assert.Equal(t, "PONG", c.sendCommand(addresses[0], "former", "PING"))
+	for _, address := range addresses {
+		c.waitForReply("PONG", address, "former", "PING")
+	}
+
+	c.killMachines("m3")
+	seeds := []string{"--seeds", addresses[1], "--security-dir", c.getPath("operator/security")}
+	assert.Contains(t, testcluster.RequireSuccess(t, append([]string{"user", "add", "payments", "read-write"}, seeds...)...), "(m3) get them when they return")
+	c.requireSuccess("user", "remove", "former")
+	c.requireSuccess("user", "rotate", "admin")
+	c.requireSuccess("user", "revoke-previous", "admin")
+	assert.Contains(t, c.requireSuccess("setting", "set", "memory_limit_mib=64"), "(m3) get the settings when they return")
+	for _, address := range addresses {
+		c.waitForReply("PONG", address, "payments", "PING")
+		c.waitForReply("WRONGPASS", address, "former", "PING")
+	}
+
+	c.startMachines("m3")
+	returned := c.getClient().GetCluster().GetMachineNodes("m3")[0].GetClientAddress()
+	assert.Contains(t, c.sendCommand(returned, "payments", "INFO"), fmt.Sprint("maxmemory:", 64<<20))
+	assert.Contains(t, c.sendCommand(returned, "former", "PING"), "WRONGPASS")
+	assert.Equal(t, "PONG", c.sendCommand(c.getGatewayAddress("m3"), "payments", "PING"))
+	c.waitForOutput(`1 +done`, "plan", "list")
+}
+
+func TestReadOnlyUserGetsNoSecretHashesAndChangesNothing(t *testing.T) {
+	c := startCluster(t, "--tls")
+	c.requireSuccess("user", "add", "reader", "read-only")
+	files := security.Directory(c.getPath("operator/security"))
+	reader, err := credentials.NewFileSource(files.GetAuthorityFile(), "reader", files.GetSecretFile("reader"))()
+	require.NoError(t, err)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: reader.TLS, DisableKeepAlives: true}}
+	sendRequest := func(method, path string) (int, adminapi.ConfigurationResponse) {
+		request, err := http.NewRequestWithContext(t.Context(), method, "https://"+c.waitForGroupLeader().GetAdminAddress()+path, nil)
+		require.NoError(t, err)
+		request.SetBasicAuth(reader.User, reader.Secret)
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		var body adminapi.ConfigurationResponse
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&body))
+		return response.StatusCode, body
+	}
+	_, body := sendRequest(http.MethodGet, adminapi.ConfigurationPath+"?epoch=0&index=0")
+	document, err := configuration.DecodeDocument(body.Document)
+	require.NoError(t, err)
+	assert.Empty(t, document.Users)
+	assert.Contains(t, c.openStore().GetClient().GetDocument().Users, "secret_sha256")
+	for _, path := range []string{adminapi.ConfigurationPath, adminapi.OfferPath} {
+		actual, _ := sendRequest(http.MethodPost, path)
+		assert.Equal(t, http.StatusForbidden, actual, path)
+	}
+}
