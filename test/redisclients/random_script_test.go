@@ -22,7 +22,7 @@ var luaGrammar = map[string][]string{
 		"V", "V", "nil", "true", "false", "N", "E and E", "E or E", "(E or E) and E", "(E and E)", "not (E)", "(E) == (E)", "(E) ~= (E)", "N < N", "N >= N",
 		"f(E, E)", "(f(E, E))", "t:m(E)", "N .. 's' .. N", "{E, x = E, E}", "({E, E})[2]", "(function() return E end)()",
 	},
-	"N": {"n", "1", "2.5", "N + N", "N * N", "- N", "(N - N) % 3", "((E) and N or N)", "select('#', E, E)"},
+	"N": {"n", "1", "2.5", "N + N", "(N * N + 1)", "(1 + - N)", "(N - N) % 3", "((E) and N or N)", "select('#', E, E)"},
 	"V": {"a", "b", "c", "t.x", "t[1]", "t[n]"},
 }
 

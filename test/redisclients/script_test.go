@@ -171,3 +171,21 @@ func TestScriptsAndWritesShareAHotKey(t *testing.T) {
 	workers.Wait()
 	require.Equal(t, fmt.Sprint(len(sources)*roundCount*pipelineSize), client.Get(ctx, "{a}counter").Val())
 }
+
+// The script first waits for the write before it, and so reserves its slot. On a busy host it may end before the other replies.
+func TestEndlessScriptDelaysNoReadOrWriteOfItsKey(t *testing.T) {
+	address := testcluster.Start(t, testcluster.Options{ShardCount: 1, ReplicaCount: 1}).WaitForLeader(0).GetClientAddress()
+	waitForTransactions(t, address)
+	looping, other := dialServer(t, address), dialServer(t, address)
+	testcluster.WaitForValue(t, ":0\r\n", func() string {
+		exchangePipeline(t, looping, "SLOWLOG RESET", "DEL key")
+		var script sync.WaitGroup
+		defer script.Wait()
+		script.Go(func() {
+			exchangeCommands(t, looping, []string{"INCR", "key"}, []string{"EVAL", "while true do end", "1", "key"})
+		})
+		testcluster.WaitForValue(t, ":1\r\n", func() string { return exchangePipeline(t, other, "EXISTS key")[0] })
+		require.Equal(t, []string{":2\r\n", "$1\r\n2\r\n"}, exchangePipeline(t, other, "INCR key", "GET key"))
+		return exchangePipeline(t, other, "SLOWLOG LEN")[0]
+	})
+}

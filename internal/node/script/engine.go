@@ -36,7 +36,8 @@ type Engine struct {
 	// states[n] runs the code within n calls of pcall, and the first protectedDepth+1 are in use.
 	states         []*lua.LState
 	protectedDepth int
-	globals        *lua.LTable
+	// globals is _G. variables has the same fields, and raises an error for any other.
+	globals, variables *lua.LTable
 	// readOnlyMarker is the metatable of all shared tables.
 	readOnlyMarker *lua.LTable
 	jsonNull       *lua.LUserData
@@ -68,7 +69,11 @@ func NewEngine() *Engine {
 	state.Env = newLibrary(state, map[string]lua.LGFunction{
 		concatName: e.concatenateValues, assignName: e.assignField, extendName: e.extendList, chargeName: e.chargeValue,
 	})
-	state.Env.Metatable = newLibrary(state, map[string]lua.LGFunction{"__index": e.readGlobal, "__newindex": raiseReadOnly})
+	e.variables = state.NewTable()
+	e.globals.ForEach(e.variables.RawSet)
+	e.variables.Metatable = newLibrary(state, map[string]lua.LGFunction{"__index": raiseUndefined})
+	state.Env.Metatable = newLibrary(state, map[string]lua.LGFunction{"__newindex": raiseReadOnly})
+	state.SetField(state.Env.Metatable, "__index", e.variables)
 	state.SetContext(&e.budget)
 	return e
 }
@@ -88,12 +93,14 @@ func copyFunctions(state *lua.LState, target *lua.LTable, openLibrary lua.LGFunc
 	return target
 }
 
-func (e *Engine) readGlobal(state *lua.LState) int {
-	value := e.globals.RawGet(state.Get(2))
-	if value == lua.LNil {
-		state.RaiseError("Script attempted to access nonexistent global variable '%s'", state.Get(2))
-	}
-	return pushValue(state, value)
+func raiseUndefined(state *lua.LState) int {
+	state.RaiseError("Script attempted to access nonexistent global variable '%s'", state.Get(2))
+	return 0
+}
+
+func (e *Engine) setGlobal(name string, value lua.LValue) {
+	e.globals.RawSetString(name, value)
+	e.variables.RawSetString(name, value)
 }
 
 // RunScript appends the reply to call, whose script is compiled. If the script has failed, the caller must undo its commands.
@@ -104,16 +111,16 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	e.executeCommand = call.ExecuteCommand
 	e.random.Seed(rand.Uint64(), 0)
 	state.Push(state.NewFunction(func(state *lua.LState) int {
-		e.globals.RawSetString("KEYS", e.newStringList(state, call.Keys))
-		e.globals.RawSetString("ARGV", e.newStringList(state, call.Arguments))
+		e.setGlobal("KEYS", e.newStringList(state, call.Keys))
+		e.setGlobal("ARGV", e.newStringList(state, call.Arguments))
 		state.Push(state.NewFunctionFromProto(call.Script.compiled.Load()))
 		state.Call(0, 1)
 		extended = e.appendResult(state, output, call.Version, state.Get(-1), 0)
 		return 0
 	}))
 	err := state.PCall(0, 0, nil)
-	e.globals.RawSetString("KEYS", lua.LFalse)
-	e.globals.RawSetString("ARGV", lua.LFalse)
+	e.setGlobal("KEYS", lua.LFalse)
+	e.setGlobal("ARGV", lua.LFalse)
 	e.executeCommand = nil
 	// A single slow run on the event loop is more likely a pause of the process.
 	if e.budget.limits != InlineLimits {

@@ -103,7 +103,7 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 		node.Stmts = r.rewriteBlock(node.Stmts)
 	case *ast.GenericForStmt:
 		r.rewriteList(node.Exprs)
-		node.Stmts = r.rewriteBlock(node.Stmts)
+		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteBlock(node.Stmts)...)
 	case *ast.GotoStmt:
 		panic(fmt.Sprintf("%s:%d: Lua 5.1 has no goto", chunkName, node.Line()))
 	case *ast.ReturnStmt:

@@ -65,6 +65,8 @@ type programRun struct {
 	ProgramRequest
 	command Command
 	copies  kv.KeyCopies
+	// wasOvertaken is true once a write has invalidated a result.
+	wasOvertaken bool
 	// While isInBackground, another goroutine owns the fields below it.
 	isInBackground, needsBackground bool
 
@@ -147,6 +149,10 @@ func (s *Session) startInBackground(run *programRun) error {
 	if programs.isWorkerBusy {
 		return s.blockNextWrite()
 	}
+	// A program that has never finished may loop, so no write waits for it.
+	if !run.wasOvertaken {
+		s.releaseSlot()
+	}
 	programs.isWorkerBusy, run.isInBackground, run.needsBackground = true, true, false
 	s.group.RunInBackground(func() { run.computeResult(&programs.backgroundWorkspace, false) }, func() {
 		// The worker is still busy, so the next program of this session cannot pass those that wait.
@@ -192,9 +198,9 @@ func (s *Session) proposeEffects(r *Request) error {
 	if !errors.Is(err, kv.ErrStaleCopies) {
 		return err
 	}
-	r.program.result = ProgramResult{}
+	r.program.result, r.program.wasOvertaken = ProgramResult{}, true
 	s.reserveSlot()
-	s.group.programs.isWakeDue, s.group.HasReplicaInput = true, true
+	s.group.requestWake()
 	return s.blockNextWrite()
 }
 

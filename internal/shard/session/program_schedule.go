@@ -45,6 +45,15 @@ func (s *Session) reserveSlot() {
 	}
 }
 
+func (s *Session) releaseSlot() {
+	if programs := &s.group.programs; programs.reservations[s.nextWrite.slot].session == s {
+		delete(programs.reservations, s.nextWrite.slot)
+		s.group.requestWake()
+	}
+}
+
+func (g *Group) requestWake() { g.programs.isWakeDue, g.HasReplicaInput = true, true }
+
 // isBehindReservation reports whether the next write must wait for a program of another session.
 func (s *Session) isBehindReservation() bool {
 	if len(s.group.programs.reservations) == 0 {
