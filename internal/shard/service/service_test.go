@@ -103,6 +103,7 @@ type testNode struct {
 	random       *rand.ChaCha8
 	store        *storage.Store
 	acknowledged []raft.Entry
+	offerCount   int
 }
 
 func (m *testMachine) startNode(id raft.NodeID, shard int) *testNode {
@@ -132,6 +133,7 @@ func (n *testNode) loadContents(service storage.Service) storage.Contents {
 func (n *testNode) OfferGrant(terms grant.Terms) ([]byte, error) {
 	memory := make([]byte, grant.SegmentSize)
 	segment, err := grant.NewSegment(memory)
+	n.offerCount++
 	n.machine.service.AcceptGrant(terms, segment, n)
 	return memory, err
 }
@@ -202,6 +204,11 @@ func TestSecondMemberOfAShardUsesItsOwnLog(t *testing.T) {
 	}
 	require.True(t, first.store.NamesGrant())
 	require.False(t, second.store.NamesGrant())
+	for range 100 {
+		m.now = m.now.Add(time.Second)
+		require.NoError(t, m.appendEntries(1, second))
+	}
+	require.Equal(t, 6, second.offerCount, "after 0, 2, 4, 8, 16 and 32 s")
 }
 
 func TestPausedServiceCostsOneTimeout(t *testing.T) {

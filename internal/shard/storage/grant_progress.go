@@ -82,7 +82,7 @@ func (g *grantWriter) consumeRecords() {
 			// The service may have acknowledged the record, so the core must not take another step. The next start replays it.
 			panic(g.store.wrapError(err))
 		}
-		progress.Entries, g.hasNewRecords = append(progress.Entries, g.record.Entries...), true
+		progress.Entries, g.hasNewRecords, g.retryShift = append(progress.Entries, g.record.Entries...), true, 0
 	}
 	g.commitAck = max(g.commitAck, min(progress.Commit, g.lastIndex))
 }

@@ -11,8 +11,10 @@ import (
 const (
 	// serviceTimeout is how long a write waits for the service before it goes to the node's own log.
 	serviceTimeout = 100 * time.Millisecond
-	// grantRetryDelay follows a timeout or a refusal, so that a slow service delays few writes.
+	// grantRetryDelay follows a timeout or a refusal, so that a slow service delays few writes. It doubles, up to
+	// maxRetryShift times, while grants end without a record, as those of a shard's second member on one machine do.
 	grantRetryDelay = 2 * time.Second
+	maxRetryShift   = 5
 	// A checkpoint is due at defaultCheckpointSize bytes of consumed records, which bounds what each cycle of the shared log
 	// repeats, or after checkpointInterval, which keeps the label and the peers' batch reports recent.
 	defaultCheckpointSize = 64 << 10
@@ -46,6 +48,7 @@ type grantSchedule struct {
 	// useTime is that of the last submission, or of the AdvanceGrant that cleared hasNewRecords.
 	useTime       clock.Instant
 	hasNewRecords bool
+	retryShift    int
 }
 
 func (g *grantSchedule) applyOptions(options *Options) {
@@ -55,7 +58,9 @@ func (g *grantSchedule) applyOptions(options *Options) {
 	}
 }
 
-func (g *grantSchedule) postponeGrants() { g.retryTime = g.now.Add(grantRetryDelay) }
+func (g *grantSchedule) postponeGrants() {
+	g.retryTime, g.retryShift = g.now.Add(grantRetryDelay<<g.retryShift), min(g.retryShift+1, maxRetryShift)
+}
 
 func (g *grantSchedule) isCheckpointDue(consumedSize int) bool {
 	return consumedSize >= g.checkpointSize || consumedSize > 0 && g.now.Sub(g.checkpointTime) >= checkpointInterval
@@ -64,7 +69,7 @@ func (g *grantSchedule) isCheckpointDue(consumedSize int) bool {
 // AttachService selects the shared log of later grants. The zero value selects none. AdvanceGrant must follow.
 func (s *Store) AttachService(log SharedLogReference) {
 	g := &s.grants
-	g.log, g.isServiceStalled, g.retryTime = log, false, 0
+	g.log, g.isServiceStalled, g.retryTime, g.retryShift = log, false, 0, 0
 }
 
 // HandleServiceSignal is called when the service has woken the node. AdvanceGrant must follow.
@@ -80,7 +85,7 @@ func (s *Store) AdvanceGrant(now clock.Instant) {
 	g.now = now
 	if g.advanceWrite(); now >= g.getTimeoutTime() {
 		s.options.Logger.Warn("the machine service has not synced a write in time", "timeout", serviceTimeout)
-		g.isServiceStalled = true
+		g.isServiceStalled, g.retryShift = true, 0
 		g.postponeGrants()
 		g.advanceWrite()
 		s.options.Service.WakeService()
