@@ -106,6 +106,7 @@ func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Dura
 
 // OpenLink implements server.LinkBackend. The sender has verified the identity of the node that its token names.
 func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) server.Link {
+	socket.SetStage(incomingLinkStage)
 	return &incomingLink{local: b.local, client: client, socket: socket}
 }
 
@@ -139,6 +140,7 @@ func (l *localReads) runQueue() {
 	for _, link := range l.usedLinks {
 		link.isUsed = false
 		link.client.FinishCallback()
+		link.socket.FlushOutput()
 	}
 	clear(l.usedLinks)
 	l.usedLinks = l.usedLinks[:0]

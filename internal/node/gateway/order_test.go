@@ -79,6 +79,8 @@ func (s *simulation) runStep(hasFaults bool) {
 		if c.replies, c.session.socket.Output = append(c.replies, c.session.socket.Output...), nil; wasFull {
 			c.session.RunQueue()
 		}
+	case choice >= 700 && s.link != nil:
+		s.link.stepLink(hasFaults)
 	case choice >= 120 || !hasFaults:
 		s.stepSocket(hasFaults)
 	case choice < 102:
@@ -122,8 +124,13 @@ func (s *simulation) checkReplies(c *simulatedClient, outcomeCounts map[string]i
 
 func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 	outcomeCounts := map[string]int{}
-	for seed := range uint64(500) {
+	const firstLinkSeed = 500
+	for seed := range uint64(firstLinkSeed + 200) {
 		s := newSimulation(t, seed)
+		if seed >= firstLinkSeed {
+			s.link = &simulatedLink{backend: s.backend, shard: &s.simulatedShard}
+			s.backend.shards[0].main.router.UseLinks(s.link)
+		}
 		for range 8000 {
 			s.runStep(true)
 		}
@@ -140,9 +147,10 @@ func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 			require.Zero(t, c.session.GetQueuedSize()+c.session.admittedWeight+c.session.writeCount, "seed %d", seed)
 		}
 		outcomeCounts["repeated"] += int(s.backend.counters.repeatedReads)
+		outcomeCounts["shared"] += int(s.backend.counters.sharedReads)
 	}
 	t.Log(outcomeCounts)
-	for _, outcome := range []string{"-UNCERTAIN", "-TRYAGAIN", "repeated"} {
+	for _, outcome := range []string{"-UNCERTAIN", "-TRYAGAIN", "repeated", "shared"} {
 		require.Positive(t, outcomeCounts[outcome], outcome)
 		require.Less(t, outcomeCounts[outcome], outcomeCounts["result"]/4, outcome)
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -25,6 +26,8 @@ type simulatedShard struct {
 	paused     string
 	operations []*operation
 	lastStep   int
+	// link is nil unless the nodes announce a read link.
+	link *simulatedLink
 }
 
 type operation struct {
@@ -114,6 +117,10 @@ func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string,
 	isLeader := socket.connection.route.GetAddress() == s.leader
 	index, err := strconv.Atoi(command)
 	switch {
+	case command == "INFO" && isLeader && s.link != nil:
+		return strings.TrimSpace(string(resp.AppendBulk(nil, "raft_role:leader\r\ngateway_port:9\r\nread_link_token:1")))
+	case command == "CLIENT" && s.link != nil:
+		return strings.TrimSpace(simulatedReport)
 	case command == "INFO" && isLeader:
 		return "+raft_role:leader"
 	case command == "INFO":
@@ -128,7 +135,7 @@ func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string,
 		if isFailing() {
 			return "-TRYAGAIN"
 		}
-		return fmt.Sprintf("+%d %d %s", index, s.lastStep, strings.Repeat("x", op.paddingSize))
+		return s.executeRead(command)
 	}
 	if socket.refusesWrites = socket.refusesWrites || !isLeader || isFailing(); socket.refusesWrites {
 		return "-MOVED 0 " + s.leader
@@ -143,6 +150,12 @@ func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string,
 		return "-UNCERTAIN"
 	}
 	return fmt.Sprintf("+%d %d", index, op.executionSteps[0])
+}
+
+func (s *simulatedShard) executeRead(command string) (reply string) {
+	index, _ := strconv.Atoi(command)
+	s.lastStep++
+	return fmt.Sprintf("+%d %d %s", index, s.lastStep, strings.Repeat("x", s.operations[index].paddingSize))
 }
 
 func (s *simulatedShard) advanceTime(duration time.Duration) {

@@ -9,6 +9,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
+// The events of read links follow those of the clients and the nodes.
+const (
+	incomingLinkStage eventloop.Stage = iota + 1
+	outgoingLinkStage
+)
+
 // worker is one event loop, with its own clients and its own connections to the nodes. No request passes between workers.
 type worker struct {
 	loop    *eventloop.Loop
@@ -30,6 +36,7 @@ func (g *gateway) addWorker(bootID string) error {
 		return err
 	}
 	w := &worker{loop: loop, backend: newBackend(g.options, loop, bootID)}
+	w.backend.links.Stage = outgoingLinkStage
 	w.backend.sumCounters = func() counters { return g.sumStatistics(w).requests }
 	settings := g.options.Settings
 	settings.Share = server.Share{Index: len(g.workers), Count: g.options.ThreadCount, SumCounters: func() server.Counters { return g.sumStatistics(w).connections }}
@@ -51,7 +58,10 @@ func (g *gateway) addWorker(bootID string) error {
 func (w *worker) processIteration() time.Duration {
 	time.Sleep(w.loopLag)
 	w.continueMove()
+	w.backend.links.FlushLinks()
+	w.loop.DispatchStage(incomingLinkStage)
 	w.backend.local.runQueue()
+	w.loop.DispatchStage(outgoingLinkStage)
 	w.backend.runSessions()
 	if sleep := w.server.Process(); w.backend.scheduled.GetLength() == 0 {
 		if w.move != nil {

@@ -24,12 +24,23 @@ type Host[P any] interface {
 
 // Pool holds one link to each gateway. Its methods must run on the loop.
 type Pool[P any] struct {
+	// Stage is that of the links.
+	Stage eventloop.Stage
 	host  Host[P]
 	links map[string]*link[P]
 }
 
 // NewPool returns a Pool without links.
 func NewPool[P any](host Host[P]) *Pool[P] { return &Pool[P]{host: host, links: map[string]*link[P]{}} }
+
+// FlushLinks sends the buffered requests now.
+func (p *Pool[P]) FlushLinks() {
+	for _, l := range p.links {
+		if l.socket != nil {
+			l.socket.FlushOutput()
+		}
+	}
+}
 
 type link[P any] struct {
 	pool    *Pool[P]
@@ -68,6 +79,7 @@ func (l *link[P]) finishDial(socket *eventloop.Conn, login credentials.Credentia
 		l.HandleClose(err)
 		return nil
 	}
+	socket.SetStage(l.pool.Stage)
 	if l.socket = socket; login.TLS != nil {
 		socket.ConnectTLS(login.ConfigureTLS(l.address))
 	}

@@ -56,6 +56,7 @@ var ErrStopped = errors.New("event loop stopped")
 // source is a descriptor in the epoll set.
 type source struct {
 	priority    Priority
+	stage       Stage
 	isPassive   bool
 	handleEvent func(events uint32)
 	// release frees the descriptor when the loop stops. It is nil if the loop does not own it.
@@ -70,7 +71,8 @@ type Loop struct {
 	sources    []source // indexed by descriptor
 	passive    passiveSet
 	events     [2 * maxEventCount]unix.EpollEvent // of both epoll sets
-	readBuffer []byte                             // shared by all connections
+	eventCount int
+	readBuffer []byte // shared by all connections
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
 	isLagging      bool
@@ -169,6 +171,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 		if err != nil {
 			return err
 		}
+		l.eventCount = eventCount
 		startTime := readMonotonic()
 		dueTime := max(now, min(startTime, deadline))
 		l.stallStartTime = dueTime - lag
@@ -259,7 +262,7 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 
 func (l *Loop) dispatchPriority(events []unix.EpollEvent, priority Priority) {
 	for _, event := range events {
-		if source := &l.sources[event.Fd]; source.handleEvent != nil && source.priority == priority {
+		if source := &l.sources[event.Fd]; source.handleEvent != nil && source.priority == priority && source.stage == 0 {
 			source.handleEvent(event.Events)
 		}
 	}
