@@ -5,8 +5,6 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/bellhaven-pay/leasekv/internal/sys/hugepage"
 )
 
 // processorCount is one processor for the event loop, and one for disk jobs, the admin server and
@@ -26,7 +24,6 @@ func ConfigureRuntimeForLoops(loopCount int) {
 		adjustGCPercent(defaultGCPercent)
 	}
 	go growDescriptorTable()
-	go hugepage.CollapseExecutable()
 }
 
 // descriptorTableSize exceeds the default connection limit. It takes 256 KiB of kernel memory.
