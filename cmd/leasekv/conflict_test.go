@@ -13,6 +13,7 @@ import (
 
 // The write "erased" is the last batch of its holder, which is killed at once.
 func TestOperatorChoosesOneOfConflictingHistories(t *testing.T) {
+	useOwnLogs(t)
 	for _, keptValue := range []string{"erased", "forked"} {
 		t.Run(keptValue, func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{})
@@ -54,6 +55,7 @@ func TestOperatorChoosesOneOfConflictingHistories(t *testing.T) {
 }
 
 func TestRedirectsNameTheIntactLeaderAfterAFork(t *testing.T) {
+	useOwnLogs(t)
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	location, forked, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes[:1], testcluster.NewContext(t)
 	writeKey(t, cluster.Admin, 0, "common")

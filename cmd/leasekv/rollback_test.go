@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -45,6 +46,9 @@ func captureSegments(t *testing.T, directory string) (rollBack func()) {
 		createErasureFile(t, directory)
 	}
 }
+
+// useOwnLogs precedes the start of a cluster for captureSegments, because a shared log would restore the erased entries.
+func useOwnLogs(t *testing.T) { t.Setenv(servicelink.Variable, servicelink.ModeReads) }
 
 // createErasureFile creates the file that a start leaves if it is interrupted after it has erased a torn batch.
 func createErasureFile(t *testing.T, directory string) {
@@ -80,6 +84,7 @@ func waitForKnownCommit(t *testing.T, client *adminclient.Client, node topology.
 }
 
 func TestRecoverAShardThatWaitsForALostCommit(t *testing.T) {
+	useOwnLogs(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	location, nodes, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes, testcluster.NewContext(t)
 	holder, rolledBack, lagging := nodes[0], nodes[1], nodes[2]

@@ -16,7 +16,7 @@ const (
 	// ModeFull also stores and replicates entries.
 	ModeFull = "1"
 	// DefaultMode applies if Variable is empty.
-	DefaultMode = ModeReads
+	DefaultMode = ModeFull
 )
 
 // GetMode returns the value of Variable for this process.

@@ -27,7 +27,7 @@ import (
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
 //	history/        node-<id> names the history in which that node last had a leader
-//	service/        <machine>/ belongs to that machine's service (only with ServiceVariable)
+//	service/        <machine>/ holds the shared logs of that machine's service
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
 //	hold/           node-<id> postpones the restart of that node (only with faults enabled)
 type Directory string

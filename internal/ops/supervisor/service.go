@@ -12,10 +12,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway store and replicate the entries of
-// its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
-// all chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
-// Unless it is 0, the gateway answers reads from the memory of its leaders.
+// ServiceVariable, in the environment of a supervisor, turns parts of the machine service off (servicelink.DefaultMode).
 const ServiceVariable = servicelink.Variable
 
 // ServiceDirectoryVariable passes the absolute path of the service's directory to a child. Unlike a flag, it is
