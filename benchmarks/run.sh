@@ -59,12 +59,11 @@ main)
 	;;
 gateways) measure_repeatedly "--flags=--keys 10000000 --duration 10s" "$@" leasekv nodes gateways "gateways: --gateway-by-shard" ;;
 service)
-	measure_repeatedly "$large_flags" "$@" leasekv "gateways/leader: --gateway-by-shard" gateways/any 400000/nodes \
-		"gateways/10x: --gateway-by-shard --read-rate 4000000 --write-rate 250000" "gateways/debits: --gateway-by-shard --write-rate 200000" \
+	measure_repeatedly "$large_flags" "$@" leasekv 400000/routed gateways/any "400000/nodes: --direct" 4000000/routed "debits: --write-rate 200000" \
 		service-{kill,pause}": --duration 8s"
 	measure_repeatedly "$large_flags" "$@" leasekv-tls gateways/any
-	measure_repeatedly "$large_flags" "$@" --server-cpus 8 leasekv "gateways/leader: --gateway-by-shard"
-	measure_repeatedly "$large_flags" "$@" leasekv-quorum "gateways/leader: --gateway-by-shard"
+	measure_repeatedly "$large_flags" "$@" --server-cpus 8 leasekv 400000/routed
+	measure_repeatedly "$large_flags" "$@" leasekv-quorum 400000/routed
 	;;
 recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
 restart)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestCopyRecoversIfAPeerHasHeardLaterBatchesOfTheOriginal(t *testing.T) {
+	useOwnLogs(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	holder, copied, third := cluster.Topology.Nodes[0], cluster.Topology.Nodes[1], cluster.Topology.Nodes[2]
 	killNode := func(node topology.Node) {
