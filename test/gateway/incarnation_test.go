@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +40,14 @@ func TestPinnedIncarnationExcludesOtherClusters(t *testing.T) {
 	pinned.runScript("INCR card => closed...")
 	unpinned.runScript("GET card => nil")
 	foreignNode.runScript("DBSIZE => 0")
+}
+
+func TestGatewayIsReadyOnlyOnceItKnowsItsCluster(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
+	network := &stallingNetwork{t: t}
+	network.stall.Lock()
+	time.AfterFunc(500*time.Millisecond, network.stall.Unlock)
+	started := runGateway(t, "--seeds", network.startProxy(cluster.GetAddresses()[0]))
+	dialServer(t, started.address).runScript("DBSIZE => 0")
 }

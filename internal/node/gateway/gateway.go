@@ -54,7 +54,7 @@ type Options struct {
 	GetCredentials credentials.Source
 	// ReplacesRunning takes the listener and the connections of a gateway that has the same ListenAddress and user.
 	ReplacesRunning bool
-	// OnReady, unless nil, gets the bound address.
+	// OnReady, unless nil, gets the bound address once the gateway has found its cluster, or after maxDiscoveryDelay.
 	OnReady func(address string)
 	// Supervisor, unless nil, is the connection of serveSupervisor.
 	Supervisor io.ReadWriteCloser
@@ -138,7 +138,12 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Logger.Info("gateway started", "address", g.listener.GetAddress(), "tls", options.Security != nil)
 	if options.OnReady != nil {
-		options.OnReady(g.listener.GetAddress())
+		address := g.listener.GetAddress()
+		g.goroutines.Go(func() {
+			if g.waitForCluster(runContext); runContext.Err() == nil {
+				options.OnReady(address)
+			}
+		})
 	}
 	if options.Supervisor != nil {
 		g.goroutines.Go(func() { g.serveSupervisor(runContext) })

@@ -53,14 +53,19 @@ func (g *gateway) openListener(ctx context.Context) error {
 	return nil
 }
 
+func (g *gateway) waitForCluster(ctx context.Context) {
+	select {
+	case <-g.foundCluster:
+	case <-time.After(maxDiscoveryDelay):
+	case <-ctx.Done():
+	}
+}
+
 func (g *gateway) replacePredecessor(ctx context.Context, predecessor handoverChannel) error {
 	if err := servicelink.CheckUser(predecessor.UnixConn); err != nil {
 		return err
 	}
-	select {
-	case <-g.foundCluster:
-	case <-time.After(maxDiscoveryDelay):
-	}
+	g.waitForCluster(ctx)
 	fd, err := predecessor.requestListener()
 	if err != nil {
 		return err
