@@ -121,6 +121,7 @@ The simulator does not pause a process between two accesses to shared memory. Te
 
 It found two bugs before they were committed. A checksum failure inside a submission made the leader step down in the middle of `AdvanceTimers`; the service now verifies the entries instead.
 A rejected heartbeat rewound a follower whose route was active, so entries went out with the heartbeat's position. It also found the expected stale reads in 6 of 600 seeds while shared reads still ignored the service's commit.
+One seed in 15,000 found a follower that did not catch up on a narrow link. Routes opened and ended at the same 128 KiB, and each change repeated those entries. They now open at 32 KiB.
 
 ## Limits
 

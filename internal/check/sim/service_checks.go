@@ -100,7 +100,8 @@ func (c *cluster) checkGrantsReopen() {
 		return
 	}
 	for _, n := range c.nodes {
-		if s := n.getService(); s != nil && s.logBlockCount < largeLogBlockCount {
+		// An injected disk error may have failed the last start, or fail this one.
+		for n.getService() == nil || n.getService().logBlockCount < largeLogBlockCount {
 			n.startServiceWithLog(largeLogBlockCount)
 		}
 	}

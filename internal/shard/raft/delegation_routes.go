@@ -15,6 +15,8 @@ import (
 const (
 	// maxRoutedSize bounds the unacknowledged entries of a route, so that they fit the rings. Bulk loads use the nodes' sockets.
 	maxRoutedSize = 128 << 10
+	// maxJoiningSize bounds the entries that a new route repeats. With more, a narrow link would exceed maxRoutedSize again and again.
+	maxJoiningSize = maxRoutedSize / 4
 	// routeTimeout, plus two round trips, is the time without progress after which a route has failed.
 	routeTimeout = 100 * time.Millisecond
 	// The delay before a failed route is tried again starts at one of the first two values, and doubles up to the third.
@@ -163,8 +165,12 @@ func (d *delegation) selectRoutes() (hasNewRoute bool) {
 func (d *delegation) canRoute(follower *progress) bool {
 	c := d.core
 	start := min(follower.match, d.routing.submittedIndex)
+	maxSize := maxJoiningSize
+	if follower.route.isActive {
+		maxSize = maxRoutedSize
+	}
 	return follower.route.grant != 0 && follower.isCounted() && c.isResponsive(follower) && c.leader.transfer.target == None &&
-		start >= max(c.log.base.Index, c.leader.firstIndex, c.leader.undelegableIndex) && c.log.measureSize(start, c.log.getLastIndex()) <= maxRoutedSize
+		start >= max(c.log.base.Index, c.leader.firstIndex, c.leader.undelegableIndex) && c.log.measureSize(start, c.log.getLastIndex()) <= maxSize
 }
 
 // submitEntries brings the service, and every active route, to the end of the log.
