@@ -52,7 +52,7 @@ func TestLimitsAndFailuresChangeNothing(t *testing.T) {
 		EVAL | `+strings.Repeat(" ", kv.MaxScriptSize)+`return | 0 => maximum script size
 		SETRANGE | {a}1 | 1048576 | a => exceeds maximum allowed size
 		HSET | {a}1 | a | `+strings.Repeat("a", kv.MaxHashSize)+` => a hash may have at most
-		EVAL | for i = 0, 2000 do redis.call('hset', KEYS[1], i, '', i + 1000, '') end | 1 | {a}1 => a hash may have at most
+		EVAL | local t = {} for i = 1, 4002 do t[i] = i end redis.call('hset', KEYS[1], unpack(t)) | 1 | {a}1 => a hash may have at most
 		DBSIZE => 0 <nil>
 		EVAL | redis.call('incr', KEYS[1]) return {err = 'TRYAGAIN later'} | 1 | {a}1 => ERR script error: TRYAGAIN later
 		EVAL | return {err = 'THROTTLED'} | 1 | {a}1 => ERR script error: THROTTLED
