@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/gateway"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 )
 
 const (
@@ -154,11 +156,30 @@ func (f *gatewayFlags) configureFromMachine(options *gateway.Options) error {
 	options.ClusterID, options.AnnouncedHost = cluster.ID, cmp.Or(options.AnnouncedHost, machine.Host)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, min(max(2*cluster.Timing.ElectionTimeout, routing.DefaultRetryTimeout), gateway.MaxRetryTimeout))
 	options.MachineName, options.ListSeeds, options.LoadCluster = machine.Name, f.listMachineSeeds, f.loadCluster
+	if options.LoopCPUs, err = selectLoopCPUs(cluster, machine); err != nil {
+		return err
+	}
 	if cluster.IsSecured() {
 		options.Security, err = adminapi.OpenSecurityStore(cluster, topology.Node{Machine: machine.Name, Host: machine.Host})
 		options.GetCredentials = options.Security.GetGatewayCredentials
 	}
 	return err
+}
+
+// selectLoopCPUs returns nil unless machine shares a host, and its CPUs, with other machines and many nodes.
+func selectLoopCPUs(cluster *topology.Cluster, machine topology.Machine) ([]int, error) {
+	var names []string
+	nodeCount := 0
+	for _, other := range cluster.Machines {
+		if other.Host == machine.Host {
+			names, nodeCount = append(names, other.Name), nodeCount+len(cluster.GetMachineNodes(other.Name))
+		}
+	}
+	cpus, err := affinity.GetAllowed()
+	if err != nil || len(names) == 1 || !affinity.NeedsPlacement(cpus, nodeCount) {
+		return nil, err
+	}
+	return affinity.SelectGatewayCPUs(cpus, slices.Index(names, machine.Name), len(names)), nil
 }
 
 // listMachineSeeds returns one node of each machine.

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
@@ -127,20 +125,11 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 // exactly one for each thread. Otherwise the kernel puts two loops on one CPU for milliseconds at a
 // time (journal/bench-driver.md). The thread ends with the goroutine.
 func pinThread(index, threadCount int) error {
-	var cpus unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &cpus); err != nil || cpus.Count() != threadCount {
-		return os.NewSyscallError("sched_getaffinity", err)
+	cpus, err := affinity.GetAllowed()
+	if err != nil || cpus.Count() != threadCount {
+		return err
 	}
-	for cpu := 0; cpus.Count() > 1; cpu++ {
-		if cpus.IsSet(cpu) {
-			if index != 0 {
-				cpus.Clear(cpu)
-			}
-			index--
-		}
-	}
-	runtime.LockOSThread()
-	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &cpus))
+	return affinity.PinGoroutine(affinity.ListCPUs(cpus)[index])
 }
 
 // runLoad does not run on the loop.

@@ -21,6 +21,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -47,6 +48,8 @@ type Options struct {
 	LoadCluster func() (*topology.Cluster, error)
 	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
 	ThreadCount int
+	// LoopCPUs holds the CPU of each of the first loops. The others may run on any.
+	LoopCPUs []int
 	// RetryTimeout is how long a request is held for a leader.
 	RetryTimeout time.Duration
 	// Security makes clients use TLS and AUTH. It is required with GetCredentials, which secures the connections to nodes.
@@ -150,9 +153,14 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer context.AfterFunc(ctx, func() { g.loop.Post(func() { g.beginDrain(runContext, stopSchedule) }) })()
 	var loops errgroup.Group
-	for _, w := range g.workers {
+	for index, w := range g.workers {
 		loops.Go(func() error {
 			defer g.stopWorkers()
+			if index < len(options.LoopCPUs) {
+				if err := affinity.PinGoroutine(options.LoopCPUs[index]); err != nil {
+					return err
+				}
+			}
 			return w.loop.Run(w.processIteration)
 		})
 	}
