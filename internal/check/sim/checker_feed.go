@@ -27,9 +27,10 @@ var feedPaths = []Path{pathFeedKeyExpired, pathFeedDecline, pathFeedCursorTrimme
 // feedChecker is a consumer that reads from whichever node first applies an entry.
 type feedChecker struct {
 	// index is the last entry whose records were read, and version its version.
-	index   raft.Index
-	version version
-	cursor  kv.FeedID
+	index     raft.Index
+	version   version
+	cursor    kv.FeedID
+	wasActive bool
 	// keys is built from the records alone, except after a start record or an entry that overflows the feed.
 	keys map[string]feedKey
 	// records lists what was read of the present history, and discardedIDs what a new epoch has dropped.
@@ -69,13 +70,16 @@ func (c *cluster) checkFeed(n *node, applied *committedEntry) {
 	case err != nil || !isSameEpoch || hasStarted || !state.IsFeedActive():
 		f.reloadKeys(state)
 	default:
+		if !f.wasActive {
+			clear(f.keys) // Without a start record, the feed claims to begin on an empty shard.
+		}
 		for index := range records {
 			c.consumeRecord(&records[index])
 		}
 		c.checkDecisions(applied)
 		c.checkFeedKeys(n, state, applied)
 	}
-	f.index, f.version, f.cursor = applied.Index, applied.version, state.GetFeedEnd()
+	f.index, f.version, f.cursor, f.wasActive = applied.Index, applied.version, state.GetFeedEnd(), state.IsFeedActive()
 }
 
 func (f *feedChecker) reloadKeys(state *kv.State) {
