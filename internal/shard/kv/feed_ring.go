@@ -12,6 +12,8 @@ import (
 
 const (
 	feedBlockSize = 256 << 10
+	// maxSpareCount blocks take the record of the largest command without page faults.
+	maxSpareCount = MaxCommandSize/feedBlockSize + 2
 	// feedMarkSpacing is the unit in which the ring is trimmed and searched. It is part of the replicated state.
 	feedMarkSpacing = 4 << 10
 )
@@ -36,10 +38,9 @@ type feedRing struct {
 	start, end feedMark
 	// marks holds the first boundary at or after each multiple of feedMarkSpacing that follows start.
 	marks fifo.Queue[feedMark]
-	// blocks holds the stream from blockOffset. spare is a block that was trimmed.
-	blocks      fifo.Queue[region]
-	blockOffset int64
-	spare       region
+	// blocks holds the stream from blockOffset. spares were trimmed.
+	blocks, spares fifo.Queue[region]
+	blockOffset    int64
 	// A snapshot has yet to copy the stream from pinnedStart to pinnedEnd.
 	pinnedStart, pinnedEnd int64
 	scratch                []byte
@@ -64,9 +65,10 @@ func (r *feedRing) appendRecord(encoded []byte) {
 func (r *feedRing) appendBytes(data []byte) {
 	for len(data) > 0 {
 		index, position := r.locateOffset(r.end.offset)
-		if index == r.blocks.GetLength() {
-			r.blocks.Push(r.spare)
-			r.spare = region{}
+		if index == r.blocks.GetLength() && r.spares.GetLength() > 0 {
+			r.blocks.Push(r.spares.Pop())
+		} else if index == r.blocks.GetLength() {
+			r.blocks.Push(region{})
 		}
 		block, size := r.blocks.PeekAt(index), feedBlockSize
 		if index == 0 {
@@ -101,9 +103,9 @@ func (r *feedRing) getNeededOffset() int64 {
 
 func (r *feedRing) freeUnusedBlocks() {
 	for ; r.blockOffset+feedBlockSize <= r.getNeededOffset() && r.blocks.GetLength() > 0; r.blockOffset += feedBlockSize {
-		r.spare.freeMemory()
-		r.spare = r.blocks.Pop()
+		r.spares.Push(r.blocks.Pop())
 	}
+	freeBlocks(&r.spares, maxSpareCount)
 }
 
 // readBytes returns size bytes of the stream from offset, or fewer at its end. They are valid until the next call.
@@ -157,8 +159,13 @@ func (r *feedRing) visitRecords(recordCount uint64, visit func(number uint64, en
 }
 
 func (r *feedRing) freeMemory() {
-	for r.spare.freeMemory(); r.blocks.GetLength() > 0; {
-		block := r.blocks.Pop()
+	freeBlocks(&r.blocks, 0)
+	freeBlocks(&r.spares, 0)
+}
+
+func freeBlocks(blocks *fifo.Queue[region], keptCount int) {
+	for blocks.GetLength() > keptCount {
+		block := blocks.Pop()
 		block.freeMemory()
 	}
 }
