@@ -187,8 +187,9 @@ func (b *builder) addSettings(f *clusterFile) {
 	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeClientLease && f.ReadMode != ReadModeQuorum {
 		b.rejectValue("read_mode", f.ReadMode, "must be %q, %q or %q", ReadModeLease, ReadModeClientLease, ReadModeQuorum)
 	}
-	if !pathPattern.MatchString(f.SecurityDirectory) {
-		b.rejectValue("security_directory", f.SecurityDirectory, "must be a path of at most 1000 printable ASCII characters")
+	const maxPathLength = 1000
+	if len(f.SecurityDirectory) > maxPathLength || !pathPattern.MatchString(f.SecurityDirectory) {
+		b.rejectValue("security_directory", f.SecurityDirectory, "must be a path of at most %d printable ASCII characters", maxPathLength)
 	}
 	b.cluster = Cluster{
 		ID: f.ClusterID, ShardCount: f.ShardCount, ReplicaCount: f.ReplicaCount,

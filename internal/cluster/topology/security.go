@@ -10,7 +10,7 @@ import (
 const DefaultSecurityDirectory = "security"
 
 // pathPattern admits printable ASCII, for which Go's quoting is valid TOML.
-var pathPattern = regexp.MustCompile(`^[ -~]{0,1000}$`)
+var pathPattern = regexp.MustCompile(`^[ -~]*$`)
 
 // IsSecured reports whether every port of the cluster requires TLS and authentication.
 func (c *Cluster) IsSecured() bool { return c.SecurityDirectory != "" }

@@ -202,6 +202,12 @@ func (c *Client) FetchLayout(ctx context.Context, node topology.Node) (topology.
 func (c *Client) FetchListenHosts(ctx context.Context, nodes []topology.Node) map[string]string {
 	var mutex sync.Mutex
 	listenHosts := map[string]string{}
+	const sampleSize = 8
+	counts := map[string]int{}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool {
+		counts[node.Machine]++
+		return counts[node.Machine] > sampleSize
+	})
 	_ = ForEachNode(nodes, func(node topology.Node) error { // A machine that is down has no entry.
 		layout, err := c.FetchLayout(ctx, node)
 		if own := layout.FindNode(node.ID); own != nil {
