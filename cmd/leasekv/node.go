@@ -45,9 +45,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			}
 			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
 			options.NewMetricsHandler, options.HistoryFile = monitor.NewNodeMetricsHandler, os.Getenv(supervisor.HistoryFileVariable)
-			if options.Cluster.GatewayPort != 0 {
-				options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
-			}
+			options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
 			return runNodeWithIdentity(command.Context(), options, identityDirectory, self.Machine)
 		},
 	}

@@ -20,7 +20,7 @@ const (
 	network = "unixpacket"
 	// The delay between the attempts of a node doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = time.Second
 )
 
 // Options are common to both sides.
