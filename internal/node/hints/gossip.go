@@ -12,10 +12,6 @@ const (
 	// sendInterval is the least time between two rounds of sends. The first change is sent at once,
 	// and the changes that follow share one message per link.
 	sendInterval = 50 * time.Millisecond
-	// A round wakes every node, so above this shard count the interval grows, to keep the cluster's message rate
-	// bounded. It stays below retryInterval.
-	shardsPerSendInterval = 64
-	maxSendInterval       = 4 * sendInterval
 	// retryInterval is the time after which a hint that a peer has not echoed is sent again.
 	retryInterval = 400 * time.Millisecond
 	// fullDataSize is the size of Hint.Data at which a message takes no further hints.
@@ -203,7 +199,7 @@ func (g *Gossip) updateLink(target *link, now time.Time) {
 	}
 	if len(g.message.entries) > 0 {
 		g.sendMessage(target.peer)
-		g.nextSendTime = now.Add(min(sendInterval*time.Duration(max(g.options.ShardCount, shardsPerSendInterval))/shardsPerSendInterval, maxSendInterval))
+		g.nextSendTime = now.Add(sendInterval)
 	}
 }
 
