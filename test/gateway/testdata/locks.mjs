@@ -33,10 +33,10 @@ const connectFunctions = {
     };
   },
   async "redis-semaphore"() {
-    const options = { lockTimeout: lockMilliseconds, acquireAttemptsLimit: 1 };
+    const options = { lockTimeout: lockMilliseconds, acquireAttemptsLimit: 1, refreshInterval: 0 };
     return {
       acquire: (key, worker) => (locks[worker] = new (requirePackage(libraryName).Mutex)(client, key, options)).tryAcquire(),
-      // The library calls this method from a timer.
+      // The library would call this method from a timer, where any error reply is an unhandled rejection.
       extend: (_, worker) => locks[worker]._refresh(),
       release: (_, worker) => locks[worker].release().then(() => true),
     };
