@@ -73,22 +73,37 @@ func (c *shardChecker) listSentWrites() map[ledger.Request]bool {
 	return isSent
 }
 
-func (c *shardChecker) addRecord(book *feedLedger, delivery *Operation, isSent map[ledger.Request]bool) {
-	record := delivery.Record
-	identity := ledger.Request{Key: record.Key, ID: record.RequestID}
+// addCommand adds one step of a transaction, or with step 0 the only command of a record.
+func (c *shardChecker) addCommand(book *feedLedger, delivery *Operation, step int, isSent map[ledger.Request]bool) {
+	record, command := delivery.Record, &delivery.Record.FeedCommand
+	if len(record.Steps) > 0 {
+		command = &record.Steps[step]
+	}
+	identity := ledger.Request{Key: command.Key, ID: command.RequestID}
 	switch {
 	case book.commands[identity] != nil:
 		c.addFinding(P9, Violated, delivery.End, "record %s repeats the request %v", delivery.RecordID, identity)
 	case identity.ID != "":
-		book.commands[identity] = &record.FeedCommand
-	case record.Command == "set" && len(record.Effects) > 0:
-		identity.ID = "=" + record.Effects[0].Value
+		book.commands[identity] = command
+	case command.Command == "set":
+		// The history has only the last value that a transaction sets.
+		for _, effect := range record.Effects {
+			if effect.Key == command.Key {
+				identity.ID = "=" + effect.Value
+			}
+		}
 		book.setValues[identity] = true
 	}
 	if identity.ID != "" && !isSent[identity] {
 		c.addFinding(P9, Violated, delivery.End, "record %s holds the write %v, which was refused or never sent", delivery.RecordID, identity)
 	}
-	for _, effect := range record.Effects {
+}
+
+func (c *shardChecker) addRecord(book *feedLedger, delivery *Operation, isSent map[ledger.Request]bool) {
+	for step := range max(len(delivery.Record.Steps), 1) {
+		c.addCommand(book, delivery, step, isSent)
+	}
+	for _, effect := range delivery.Record.Effects {
 		if effect.HoldID != "" {
 			continue
 		}
