@@ -45,7 +45,7 @@ type FeedTotals struct {
 
 // FeedEffect is the new state of a key or a hold.
 type FeedEffect struct {
-	// Effect is put, delete or expire for a key, and hold or end-hold for a hold.
+	// Effect is put, ttl, delete or expire for a key, and hold or end-hold for a hold.
 	Effect string `json:"effect,omitzero"`
 	// Step is an index of FeedRecord.Steps.
 	Step            int    `json:"step,omitzero"`

@@ -40,4 +40,5 @@ CPU time and read p99 follow the steal time, so the runs cannot resolve a differ
 ## Wrong guesses
 
 - The history checker required each final read to equal the ledger after the last record. A `drain` run failed that for the newest group of keys, whose first writes can be in flight when the workers stop. A final read may now precede records that were delivered after it began.
+- At first every write recorded the whole value, so an `EXPIRE` of 15 bytes added 1 MiB to the ring. A pipeline of them ran at 22 a second, mostly in page faults. Such a record now omits the value.
 - The simulator's checker indexed request IDs without their key, and read hashes as strings. Both gave false violations.

@@ -135,6 +135,9 @@ func (c *cluster) consumeEffect(record *kv.FeedRecord, effect *kv.FeedEffect) {
 	}
 	switch key := (feedKey{value: string(effect.Value), balance: effect.Balance}); effect.Kind {
 	case kv.EffectPutKey:
+		if effect.KeepsValue {
+			key.value = previous.value
+		}
 		if effect.HasTTL {
 			key.expiry = record.LogTime.AddDuration(effect.TTL)
 		}

@@ -146,7 +146,11 @@ func appendEffects(output []byte, record *kv.FeedRecord) []byte {
 }
 
 func (w *fieldWriter) writeEffect(effect *kv.FeedEffect) {
-	w.writeWord("effect", effectNames[effect.Kind])
+	if effect.KeepsValue {
+		w.writeWord("effect", "ttl")
+	} else {
+		w.writeWord("effect", effectNames[effect.Kind])
+	}
 	if w.writeBytes("key", effect.Key); effect.HasTTL && effect.Kind != kv.EffectEndHold {
 		w.writeInteger("ttl_ms", effect.TTL.Milliseconds())
 	}
@@ -158,7 +162,7 @@ func (w *fieldWriter) writeEffect(effect *kv.FeedEffect) {
 	}
 	if effect.IsHash() {
 		w.writeHash(effect.Value)
-	} else if effect.Kind == kv.EffectPutKey {
+	} else if effect.Kind == kv.EffectPutKey && !effect.KeepsValue {
 		w.writeBytes("value", effect.Value)
 	}
 	if effect.HasBalance {

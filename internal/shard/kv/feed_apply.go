@@ -38,9 +38,13 @@ func (s *State) ReplayFeedRecord(record *FeedRecord) error {
 func (s *State) applyEffect(effect *FeedEffect, expiry raft.LogTime) {
 	if effect.Kind.IsKeyEffect() {
 		s.changes.recordChange(effect.Key)
-		if lookup := s.keys.findKey(effect.Key); effect.Kind == EffectPutKey {
+		switch lookup := s.keys.findKey(effect.Key); {
+		case effect.Kind == EffectPutKey && !effect.KeepsValue:
 			s.keys.putRecord(&lookup, effect.Key, effect.getContents(expiry))
-		} else if lookup.isStored {
+		case !lookup.isStored:
+		case effect.KeepsValue:
+			s.keys.putRecord(&lookup, effect.Key, lookup.record.replaceExpiry(expiry))
+		default:
 			s.keys.removeRecord(&lookup)
 		}
 		return

@@ -94,6 +94,7 @@ const (
 
 	// A key and a result use the same bits.
 	effectHadBalance, effectChangesAttributes = effectIsTarget, effectHasID
+	effectKeepsValue                          = effectHasGeneration
 	resultIsApproved, resultHasPayment        = effectIsTarget, effectHasID
 )
 
@@ -105,8 +106,9 @@ type FeedEffect struct {
 	// TTL is the log time from the record to the expiry of the key or ID, or to the deadline of the hold.
 	TTL    time.Duration
 	HasTTL bool
-	// Value is set by EffectPutKey.
-	Value []byte
+	// Value is set by EffectPutKey, unless KeepsValue says that only the TTL of a large value has changed.
+	Value      []byte
+	KeepsValue bool
 	// Balance is set if the key now holds an integer, and Previous if it did before. Previous has only the amounts.
 	Balance, Previous       Balance
 	HasBalance, HasPrevious bool
@@ -222,7 +224,7 @@ func (r *FeedRecord) readEffect(reader *wire.Reader, flags byte, change *FeedCha
 }
 
 func (e *FeedEffect) readKeyState(reader *wire.Reader, flags byte) {
-	if e.Kind == EffectPutKey {
+	if e.KeepsValue = flags&effectKeepsValue != 0; e.Kind == EffectPutKey && !e.KeepsValue {
 		descriptor := readByte(reader)
 		if e.valueType = valueType(descriptor / attributeSizeLimit); e.valueType >= valueTypeLimit {
 			reader.Fail("value type %d is unknown", e.valueType)

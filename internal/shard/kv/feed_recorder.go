@@ -105,6 +105,10 @@ func (r *feedRecorder) recordKey(context *recordContext, kind EffectKind, key []
 		r.beginEffect(context, kind, key, noExpiry)
 	} else {
 		r.beginEffect(context, kind, key, contents.expiry)
+		if previous != nil && previous.hasLargeValue() && previous.sharesValue(contents) {
+			r.addFlag(effectKeepsValue)
+			return
+		}
 		r.encoded = wire.AppendBytes(append(append(r.encoded, contents.computeDescriptor()), contents.attributes...), contents.value)
 	}
 	if previous == nil {
@@ -123,6 +127,12 @@ func (r *feedRecorder) recordKey(context *recordContext, kind EffectKind, key []
 		r.addFlag(effectChangesAttributes)
 		r.encoded = binary.AppendVarint(binary.AppendVarint(r.encoded, balance.Held-old.Held), balance.Limit-old.Limit)
 	}
+}
+
+// sharesValue reports whether contents is a result of r.replaceExpiry, whose value must not be empty.
+func (r *keyRecord) sharesValue(contents *keyContents) bool {
+	return len(contents.value) == len(r.value) && &contents.value[0] == &r.value[0] &&
+		contents.computeDescriptor() == r.descriptor && bytes.Equal(contents.attributes, r.getAttributes())
 }
 
 // beginRequestEffect is beginEffect for a request ID.

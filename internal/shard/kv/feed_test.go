@@ -154,6 +154,17 @@ func TestSnapshotKeepsTheRecordsThatAreTrimmedMeanwhile(t *testing.T) {
 	require.LessOrEqual(t, state.feed.ring.blocks.GetLength(), 2*MaxValueSize/feedBlockSize+1)
 }
 
+func TestChangeOfATTLDoesNotRecordALargeValue(t *testing.T) {
+	state, copied := newUpgradedState(t), newTestState(t, 2)
+	applyStamped(t, state, DefaultFeedCapacity, newSet("k", strings.Repeat("v", 1000), 0), &Command{Op: OpExpire, Keys: sampleKeys, TTL: time.Hour})
+	records := readFeedRecords(t, state, FeedOldest)
+	require.Less(t, len(records[1].Encoded), 50)
+	for _, record := range records {
+		copied.ApplyFeedRecord(&record, nil)
+	}
+	require.Equal(t, state.GetDataHash(), copied.GetDataHash())
+}
+
 func TestCorruptFeedRecordIsNeverReturned(t *testing.T) {
 	for position := range 60 {
 		state := newUpgradedState(t)
