@@ -1,7 +1,8 @@
 # Reads from shared memory
 
-A forwarded read costs a gateway about 28 µs, 83% of it in the kernel, and wakes a leader ([gateway](gateway.md)). With `LEASEKV_MACHINE_SERVICE=1`,
-a machine's gateway answers a `GET` for the leaders of its own machine from their key tables instead. The switch is off by default.
+A forwarded read costs a gateway about 28 µs, 83% of it in the kernel, and wakes a leader ([gateway](gateway.md)). So
+a machine's gateway answers a `GET` for the leaders of its own machine from their key tables instead.
+This entry describes the first version, which was behind a switch. [Read links](read-links.md) replaced its forwarding, lifted its limits and made it the default.
 
 ## Design
 
@@ -59,7 +60,5 @@ So forwarding remains the limit. Next: one connection between each pair of gatew
 
 ## Open
 
-- Shared reads are missing from the node's `lease_reads`, its busiest keys, and the serving intervals from which the chaos tests check P3.
-- Shared tables count as `RssShmem`, so the soak test, which reads `RssAnon`, does not see them.
 - An offer lists its slots for a whole term. Slot moves must withdraw it.
 - The memory fences were written for arm64 too, but ran only on amd64.

@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-// A connection beyond the 64th starts on the second event loop, and moves to the first once the others have closed.
+// A connection beyond the 256th starts on the second event loop, and moves to the first once the others have closed.
 func TestConnectionKeepsItsStateWhenItMovesToAnotherLoop(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1, UsesTLS: true, Profile: topology.ProfileDefault})
@@ -27,7 +27,7 @@ func TestConnectionKeepsItsStateWhenItMovesToAnotherLoop(t *testing.T) {
 		c.runScript("AUTH " + login.User + " " + login.Secret + " => OK\nCLIENT SETNAME mover => OK\nCLIENT LEASE OFF => [0 0 0 0]")
 		return c
 	}
-	const firstLoopCount = 64
+	const firstLoopCount = 256
 	for range firstLoopCount {
 		dialTLS()
 	}

@@ -22,7 +22,7 @@ const (
 	idleLoad = 0.01
 	// A worker gives its connections to an earlier one, if their sums stay within these limits.
 	maxPackedLoad            = 0.6
-	maxPackedConnectionCount = 64
+	maxPackedConnectionCount = 256
 	// maxTargetFraction keeps workers with many connections and similar loads from exchanging them.
 	maxTargetFraction = 0.75
 )

@@ -14,7 +14,7 @@ func TestConnectionsSpreadUnderLoadAndGatherAfterIt(t *testing.T) {
 		initial, expected []int
 	}{
 		"light":        {0.03, []int{4, 4, 4, 4}, []int{16, 0, 0, 0}},
-		"many clients": {0.001, []int{70, 70, 70, 70}, []int{70, 70, 70, 70}},
+		"many clients": {0.001, []int{200, 200, 200, 200}, []int{200, 200, 200, 200}},
 		"heavy":        {0.2, []int{8, 0, 0, 0}, []int{5, 3, 0, 0}},
 		"saturated":    {1, []int{8, 0, 0, 0}, []int{2, 2, 2, 2}},
 		"one client":   {2, []int{1, 0, 0, 0}, []int{1, 0, 0, 0}},
