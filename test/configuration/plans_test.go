@@ -121,3 +121,21 @@ func TestCompareAndSetLosesNoUpdateWhileLeadersAreKilled(t *testing.T) {
 	require.NoError(t, writers.Wait())
 	assert.Len(t, c.openStore().GetClient().GetDocument().Machines, len(firstMachines)+writerCount*updateCount)
 }
+
+func TestPlanKeepsARunningVoterWhoseReplacementIsDown(t *testing.T) {
+	c := startCluster(t)
+	c.startMachines("m4")
+	c.requireSuccess("member", "add", "--keep-leaders", "--shard=0", "m4=127.0.0.1")
+	// This is the layout after the promotion of a replacement for node 3.
+	client := c.openStore().GetClient()
+	promoted := client.GetDocument().FindLayout(0).GetNextRevision()
+	promoted.Nodes[3].Replaces = 3
+	leader, err := client.WaitForLeader(testcluster.NewContext(t), 0)
+	require.NoError(t, err)
+	require.NoError(t, client.ChangeLayout(t.Context(), leader, promoted))
+	c.killMachines("m4")
+
+	testcluster.WaitForOutput(t, testcluster.StartCommand(t, c.addFile([]string{"member", "resume"})...), "node 3 runs, but its replacement does not")
+	c.requireSuccess("plan", "cancel")
+	c.requireMachines(firstMachines...)
+}
