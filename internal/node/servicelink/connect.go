@@ -7,8 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -25,15 +28,20 @@ const (
 
 // Options are common to both sides.
 type Options struct {
-	// Directory is the absolute path of the service's directory. It determines the address.
+	// Directory is the absolute path of the service's directory, two levels below the machine's data directory. It determines the address.
 	Directory string
 	Acceptors []Acceptor
 	Logger    *slog.Logger
 }
 
 // getAddress returns an abstract address, which the kernel frees with its process, and which has no limit on the path.
+// It covers the inode of the data directory, because containers on one network can mount different volumes at one path.
 func (o *Options) getAddress() *net.UnixAddr {
-	return &net.UnixAddr{Net: network, Name: fmt.Sprintf("@leasekv-service-%x", sha256.Sum256([]byte(o.Directory)))}
+	var status unix.Stat_t
+	// The supervisor has created the data directory, and nodes exit without it.
+	_ = unix.Stat(filepath.Dir(filepath.Dir(o.Directory)), &status)
+	identity := fmt.Appendf(nil, "%d %d %s", status.Dev, status.Ino, o.Directory)
+	return &net.UnixAddr{Net: network, Name: fmt.Sprintf("@leasekv-service-%x", sha256.Sum256(identity))}
 }
 
 // RunClient keeps node connected to whichever service process listens, until ctx is done. Its connections do not overlap.

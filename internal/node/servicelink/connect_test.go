@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -71,4 +72,29 @@ func TestNodePassesSegmentsToEachService(t *testing.T) {
 	require.True(t, view.IsAlive())
 	owner.Close()
 	require.False(t, view.IsAlive())
+}
+
+// Containers on one network can mount different volumes at one path.
+func TestNodeConnectsOnlyToTheServiceOfItsVolume(t *testing.T) {
+	dataDirectory := filepath.Join(t.TempDir(), "data")
+	serviceDirectory := filepath.Join(dataDirectory, "service", "m1")
+	owner, err := shm.StartOwner()
+	require.NoError(t, err)
+	t.Cleanup(owner.Close)
+	var goroutines sync.WaitGroup
+	t.Cleanup(goroutines.Wait)
+	acceptedVolumes := make(chan int, 2)
+	for volume := range 2 {
+		require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+		nodeOptions, _ := newRecordingOptions(serviceDirectory)
+		serviceOptions := nodeOptions
+		serviceOptions.Acceptors = []Acceptor{func(conn *Conn) Handler {
+			acceptedVolumes <- volume
+			return recordingHandler{conn, make(chan string, 1)}
+		}}
+		goroutines.Go(func() { RunServer(t.Context(), serviceOptions) })
+		goroutines.Go(func() { RunClient(t.Context(), nodeOptions, 1, owner) })
+		require.Equal(t, volume, <-acceptedVolumes)
+		require.NoError(t, os.Rename(dataDirectory, fmt.Sprint(dataDirectory, volume)))
+	}
 }
