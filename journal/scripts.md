@@ -49,6 +49,10 @@ gopher-lua 1.1.2 is Lua 5.1, as in Redis, in pure Go. It has no limit on memory,
 | `{f(), x = f()}`; a key or a call after exactly 50 elements | Adds or overwrites elements |
 | A loop that begins with a jump, as in `repeat if nil then ... end` | Jumps to a wrong address |
 | `local f = function() return f() end` | Takes the inner `f` for the new one |
+| `for k, v in next, t` | Starts at the key in a stale register, and so skips elements |
+| `1 % 0.1`; `table.maxn({[70000] = 1})` | Nearly 0.1 instead of 0; 0 |
+| `table.remove` during `pairs` | Skips the first field |
+| An error after 250 ms of tail calls | Formats a line for each call: 1.3 s and 180 MiB outside the budget |
 | An error that `pcall` catches | Detaches all open closures from their variables |
 | `'010' + 0`; `for i = 1, ARGV[1]`; `tonumber('1e3')`; `tostring(1/3)` | 8; an error; nil; 16 digits instead of 14 |
 

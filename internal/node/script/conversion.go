@@ -91,7 +91,7 @@ func newStringMetatable(state *lua.LState, methods *lua.LTable) *lua.LTable {
 		"__sub": newArithmetic(func(left, right float64) float64 { return left - right }),
 		"__mul": newArithmetic(func(left, right float64) float64 { return left * right }),
 		"__div": newArithmetic(func(left, right float64) float64 { return left / right }),
-		"__mod": newArithmetic(func(left, right float64) float64 { return left - math.Floor(left/right)*right }),
+		"__mod": newArithmetic(computeModulo),
 		"__pow": newArithmetic(math.Pow),
 		"__unm": newArithmetic(func(operand, _ float64) float64 { return -operand }),
 	})
@@ -99,6 +99,9 @@ func newStringMetatable(state *lua.LState, methods *lua.LTable) *lua.LTable {
 	metatable.RawSetString("__metatable", lua.LFalse)
 	return metatable
 }
+
+// computeModulo converts the product, so that the compiler does not fuse it with the subtraction.
+func computeModulo(left, right float64) float64 { return left - float64(math.Floor(left/right)*right) }
 
 func newArithmetic(compute func(left, right float64) float64) lua.LGFunction {
 	return func(state *lua.LState) int {

@@ -68,6 +68,7 @@ func NewEngine() *Engine {
 	state.SetMetatable(lua.LString(""), newStringMetatable(state, libraries["string"]))
 	state.Env = newLibrary(state, map[string]lua.LGFunction{
 		concatName: e.concatenateValues, assignName: e.assignField, extendName: e.extendList, chargeName: e.chargeValue,
+		moduloName: evaluateModulo,
 	})
 	e.variables = state.NewTable()
 	e.globals.ForEach(e.variables.RawSet)
@@ -111,6 +112,7 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	e.executeCommand = call.ExecuteCommand
 	e.random.Seed(rand.Uint64(), 0)
 	state.Push(state.NewFunction(func(state *lua.LState) int {
+		state.Panic = raiseWithoutTraceback
 		e.setGlobal("KEYS", e.newStringList(state, call.Keys))
 		e.setGlobal("ARGV", e.newStringList(state, call.Arguments))
 		state.Push(state.NewFunctionFromProto(call.Script.compiled.Load()))
@@ -143,6 +145,11 @@ func (e *Engine) newStringList(state *lua.LState, items [][]byte) *lua.LTable {
 		list.Append(lua.LString(item))
 	}
 	return list
+}
+
+// raiseWithoutTraceback is the LState.Panic within LState.PCall, which would otherwise format a line for each tail call, outside the budget.
+func raiseWithoutTraceback(state *lua.LState) {
+	panic(&lua.ApiError{Type: lua.ApiErrorRun, Object: state.Get(-1), StackTrace: "omitted"})
 }
 
 // getErrorValue takes an error of LState.PCall.

@@ -70,6 +70,17 @@ func TestGrowingScriptsExhaustTheirMemory(t *testing.T) {
 	}
 }
 
+func TestErrorAfterTailCallsAllocatesNoTraceback(t *testing.T) {
+	engine := NewEngine()
+	for _, call := range []string{"f()", "assert(pcall(f))"} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		requireFailure(t, engine, Limits{Duration: 100 * time.Millisecond, AllocatedSize: 1 << 20}, "local function f() return f() end "+call, "budget")
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1<<20), call)
+	}
+}
+
 func TestScriptsBeyondALimitFail(t *testing.T) {
 	engine := NewEngine()
 	for source, expected := range map[string]string{

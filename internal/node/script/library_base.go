@@ -32,6 +32,7 @@ func (e *Engine) runProtected(state *lua.LState) (hasSucceeded bool) {
 		inner.SetTop(0)
 		e.protectedDepth--
 	}()
+	inner.Push(inner.NewFunction(callWithoutTraceback))
 	state.XMoveTo(inner, state.GetTop())
 	err := inner.PCall(inner.GetTop()-1, lua.MultRet, nil)
 	if state.Push(lua.LBool(err == nil)); err == nil {
@@ -41,6 +42,12 @@ func (e *Engine) runProtected(state *lua.LState) (hasSucceeded bool) {
 	state.Push(getErrorValue(err))
 	e.chargeMemory(state, firstElementSize+len(lua.LVAsString(state.Get(2))))
 	return false
+}
+
+func callWithoutTraceback(state *lua.LState) int {
+	state.Panic = raiseWithoutTraceback
+	state.Call(state.GetTop()-1, lua.MultRet)
+	return state.GetTop()
 }
 
 func (e *Engine) callProtected(state *lua.LState) int {

@@ -10,16 +10,26 @@ import (
 )
 
 func (e *Engine) buildMathLibrary(state *lua.LState) *lua.LTable {
-	library := newLibrary(state, map[string]lua.LGFunction{"random": e.drawRandom, "randomseed": e.seedRandom})
+	library := newLibrary(state, map[string]lua.LGFunction{"random": e.drawRandom, "randomseed": e.seedRandom, "log10": computeLog10})
 	library.RawSetString("huge", lua.LNumber(math.Inf(1)))
 	copyFunctions(state, library, lua.OpenMath, "pi", "abs", "acos", "asin", "atan", "atan2", "ceil", "cos", "cosh", "deg", "exp", "floor",
-		"fmod", "frexp", "ldexp", "log", "log10", "max", "min", "modf", "pow", "rad", "sin", "sinh", "sqrt", "tan", "tanh")
+		"fmod", "frexp", "ldexp", "log", "max", "min", "modf", "pow", "rad", "sin", "sinh", "sqrt", "tan", "tanh")
 	library.ForEach(func(_, value lua.LValue) {
 		if function, isFunction := value.(*lua.LFunction); isFunction {
 			function.GFunction = convertArguments(function.GFunction)
 		}
 	})
 	return library
+}
+
+// computeLog10 is exact for powers of ten, as in C. math.Log10(1e15) is below 15.
+func computeLog10(state *lua.LState) int {
+	number := checkNumber(state, 1)
+	result := math.Log10(number)
+	if rounded := math.Round(result); math.Pow(10, rounded) == number {
+		result = rounded
+	}
+	return pushValue(state, lua.LNumber(result))
 }
 
 func (e *Engine) drawRandom(state *lua.LState) int {

@@ -8,8 +8,17 @@ import (
 
 func (e *Engine) buildTableLibrary(state *lua.LState) *lua.LTable {
 	return copyFunctions(state, newLibrary(state, map[string]lua.LGFunction{
-		"concat": e.joinElements, "insert": e.insertElement, "remove": e.removeElement, "sort": e.sortElements,
-	}), lua.OpenTable, "getn", "maxn")
+		"concat": e.joinElements, "insert": e.insertElement, "remove": e.removeElement, "sort": e.sortElements, "maxn": findMaxIndex,
+	}), lua.OpenTable, "getn")
+}
+
+func findMaxIndex(state *lua.LState) int {
+	var maxIndex lua.LNumber
+	state.CheckTable(1).ForEach(func(key, _ lua.LValue) {
+		index, _ := key.(lua.LNumber)
+		maxIndex = max(maxIndex, index)
+	})
+	return pushValue(state, maxIndex)
 }
 
 func (e *Engine) joinElements(state *lua.LState) int {
@@ -56,7 +65,11 @@ func (e *Engine) removeElement(state *lua.LState) int {
 		return 0
 	}
 	state.Push(table.RawGetInt(position))
-	table.Remove(position)
+	// The library's next skips the first field after an index beyond its array, so a table with fields keeps the size of that.
+	firstField, _ := table.Next(lua.LNumber(length))
+	if table.Remove(position); firstField != lua.LNil {
+		table.RawSetInt(length, lua.LNil)
+	}
 	return 1
 }
 

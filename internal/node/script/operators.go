@@ -105,7 +105,7 @@ func (e *Engine) concatenateValues(state *lua.LState) int {
 			first--
 		}
 		if first >= top {
-			callConcatHandler(state)
+			callOperatorHandler(state, "__concat", "concatenate")
 			continue
 		}
 		parts := make([]string, 0, 8)
@@ -118,18 +118,26 @@ func (e *Engine) concatenateValues(state *lua.LState) int {
 	return 1
 }
 
-// callConcatHandler replaces the last two values of the stack by the result of their __concat.
-func callConcatHandler(state *lua.LState) {
+func evaluateModulo(state *lua.LState) int {
+	if lua.LVCanConvToString(state.Get(1)) && lua.LVCanConvToString(state.Get(2)) {
+		return pushValue(state, lua.LNumber(computeModulo(checkOperand(state, 1), checkOperand(state, 2))))
+	}
+	callOperatorHandler(state, "__mod", "perform arithmetic on")
+	return 1
+}
+
+// callOperatorHandler replaces the last two values of the stack by the result of their metamethod.
+func callOperatorHandler(state *lua.LState, metamethod, description string) {
 	left, right := state.Get(-2), state.Get(-1)
-	handler := state.GetMetaField(left, "__concat")
+	handler := state.GetMetaField(left, metamethod)
 	if handler == lua.LNil {
-		handler = state.GetMetaField(right, "__concat")
+		handler = state.GetMetaField(right, metamethod)
 	}
 	if handler == lua.LNil {
 		if lua.LVCanConvToString(left) {
 			left = right
 		}
-		state.RaiseError("attempt to concatenate a %s value", left.Type())
+		state.RaiseError("attempt to %s a %s value", description, left.Type())
 	}
 	state.Insert(handler, state.GetTop()-1)
 	state.Call(2, 1)

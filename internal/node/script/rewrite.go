@@ -18,6 +18,9 @@ const (
 	chargeName = "(charge)"
 )
 
+// moduloName replaces the operator "%", for which the library uses fmod: its 1 % 0.1 is nearly 0.1, and that of Lua is 0.
+const moduloName = "(modulo)"
+
 // maxSyntaxDepth bounds the stack and the time of the compiler.
 const maxSyntaxDepth = 400
 
@@ -104,6 +107,7 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 	case *ast.GenericForStmt:
 		r.rewriteList(node.Exprs)
 		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteBlock(node.Stmts)...)
+		statement = expandIterator(node)
 	case *ast.GotoStmt:
 		panic(fmt.Sprintf("%s:%d: Lua 5.1 has no goto", chunkName, node.Line()))
 	case *ast.ReturnStmt:
@@ -115,6 +119,16 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 // newLoopStart returns a statement without effect. The library miscompiles a loop whose first instruction is a jump.
 func newLoopStart(loop ast.Stmt) ast.Stmt {
 	return copyPosition(&ast.LocalAssignStmt{Names: []string{"(loop start)"}}, loop)
+}
+
+// expandIterator gives a loop exactly three operands. In "for k, v in next, t", the library would take the third from a stale register.
+func expandIterator(node *ast.GenericForStmt) ast.Stmt {
+	operands := copyPosition(&ast.LocalAssignStmt{Names: []string{"(iterator)", "(state)", "(control)"}, Exprs: node.Exprs}, node)
+	node.Exprs = nil
+	for _, name := range operands.Names {
+		node.Exprs = append(node.Exprs, newName(name, node))
+	}
+	return copyPosition(&ast.DoBlockStmt{Stmts: []ast.Stmt{operands, node}}, node)
 }
 
 // convertToNumbers adds 0 to the bounds of a loop. Lua accepts a string there, such as ARGV[1], and the library does not.
@@ -207,7 +221,9 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	case *ast.RelationalOpExpr:
 		r.rewriteExpressions(&node.Lhs, &node.Rhs)
 	case *ast.ArithmeticOpExpr:
-		r.rewriteExpressions(&node.Lhs, &node.Rhs)
+		if r.rewriteExpressions(&node.Lhs, &node.Rhs); node.Operator == "%" {
+			return newCall(moduloName, node, node.Lhs, node.Rhs)
+		}
 	case *ast.UnaryMinusOpExpr:
 		r.rewriteExpressions(&node.Expr)
 	case *ast.UnaryNotOpExpr:
