@@ -41,6 +41,10 @@ Every machine must run leasekv machine of this release. Running adopt again resu
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), describeGroup(store.GetClient().GetDocument()))
+			if client, err = location.loadClient(); err != nil {
+				return err
+			}
+			client = client.WithCluster(client.GetCluster().MergeLayouts(store.GetClient().GetCluster().ListChangedLayouts()...))
 			client.SaveIncarnation = location.newIncarnationSaver(command)
 			return location.addMissingIncarnation(ctx, command, client)
 		},

@@ -2,8 +2,10 @@ package configuration
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -70,6 +72,37 @@ func TestUsersAndSettingsReachGatewaysAndAMachineThatWasDown(t *testing.T) {
 	assert.Contains(t, c.sendCommand(returned, "former", "PING"), "WRONGPASS")
 	assert.Equal(t, "PONG", c.sendCommand(c.getGatewayAddress("m3"), "payments", "PING"))
 	c.waitForOutput(`1 +done`, "plan", "list")
+}
+
+func TestWipedMachineStartsWithoutTheRemovedUserOfItsFile(t *testing.T) {
+	c := startCluster(t, "--tls")
+	c.requireSuccess("user", "add", "former", "read-write")
+	users, err := security.Directory(c.getPath("operator/security")).ReadUsers()
+	require.NoError(t, err)
+	require.NoError(t, security.Directory(c.getPath("first/security")).SaveUsers(users))
+	c.requireSuccess("user", "remove", "former")
+	address := c.getGatewayAddress("m3")
+	c.removePath("", "m3")
+
+	testcluster.StartCommand(t, "machine", "--config", c.getPath("first/cluster.toml"), "--name=m3", "--data-dir", c.getPath("m3"))
+	testcluster.WaitUntil(t, func() error {
+		actual := c.sendCommand(address, "former", "PING")
+		require.NotEqual(t, "PONG", actual)
+		if !strings.Contains(actual, "WRONGPASS") {
+			return errors.New(actual)
+		}
+		return nil
+	})
+}
+
+func TestWipedMachineThatStartsAloneGetsTheSettingsLater(t *testing.T) {
+	c := startCluster(t)
+	c.requireSuccess("setting", "set", "request_timeout=3s")
+	c.killMachines(firstMachines...)
+	c.removePath("", "m3")
+	c.startMachines("m3")
+	c.startMachines("m1", "m2")
+	c.waitForReply("3s", c.getClient().GetCluster().GetMachineNodes("m3")[0].GetClientAddress(), "", "CONFIG", "GET", "request_timeout")
 }
 
 func TestReadOnlyUserGetsNoSecretHashesAndChangesNothing(t *testing.T) {

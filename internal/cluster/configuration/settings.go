@@ -56,6 +56,19 @@ func (d *Document) SetSettings(changed topology.Settings) error {
 	return nil
 }
 
+// AddMissingSettingsPlan is for a node that has started without the shared settings, as on a wiped machine that reached
+// no other. It adds nothing if the last such plan runs, was cancelled or could not finish.
+func (d *Document) AddMissingSettingsPlan() {
+	for _, plan := range slices.Backward(d.Plans) {
+		if plan.Kind == KindSettings && (!plan.HasEnded || plan.IsCancelled || plan.Error != "") {
+			return
+		} else if plan.Kind == KindSettings {
+			break
+		}
+	}
+	d.AddPlan(Plan{Kind: KindSettings, Command: "setting set"})
+}
+
 func (d *Document) storeSettings(cluster *topology.Cluster, isShared func(key string) bool) {
 	settings := cluster.ListSettings()
 	d.Settings = nil

@@ -85,6 +85,12 @@ func executeSettings(ctx context.Context, run *reconciler.Run) error {
 		case len(s.pending) > 0:
 			clock.SleepUntilDone(planContext, settingsPollInterval)
 		case len(s.outdated) > 0:
+			_ = run.UpdatePlan(planContext, func(_ *configuration.Document, plan *configuration.Plan) { // It affects only the display.
+				plan.StepCount = plan.DoneCount
+				for _, name := range s.outdated {
+					plan.StepCount += len(o.GetCluster().GetMachineNodes(name))
+				}
+			})
 			if err = o.RestartMachines(planContext, s.outdated); errors.Is(err, errNoRedundancy) {
 				return run.UpdatePlan(ctx, func(_ *configuration.Document, plan *configuration.Plan) {
 					plan.Error = fmt.Sprintf("the settings are stored, and take effect at the next start of each machine: %v", err)

@@ -130,6 +130,9 @@ func (r *Reconciler) observeShards(ctx context.Context) {
 		recorded := client.GetDocument().Shards[index%len(client.GetDocument().Shards)].Layout
 		// The next pass over the shards repeats what fails.
 		response, _ := client.FetchDetails(ctx, recorded.Nodes[rand.IntN(len(recorded.Nodes))])
+		if response.NeedsRestart {
+			_ = r.updateDocument(ctx, (*configuration.Document).AddMissingSettingsPlan)
+		}
 		if layout := response.Layout; layout != nil && layout.Revision.Number > recorded.Revision.Number {
 			_ = r.updateDocument(ctx, func(document *configuration.Document) {
 				// A plan records its own steps, with their progress.

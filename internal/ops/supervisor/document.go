@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -50,26 +51,24 @@ func (s *supervisor) getClient(base *adminclient.Client) *adminclient.Client {
 	return client
 }
 
-// refreshDocument runs before any node has started, so that a machine that was down starts with the current members, settings and users.
+// refreshDocument runs before any node has started, so that a machine that was down or wiped starts with the current members, settings and users.
 func (s *supervisor) refreshDocument(ctx context.Context) error {
 	known := s.document.Load()
-	if known == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, documentFetchTimeout)
-	defer cancel()
 	client, err := s.client.WithDocument(known)
 	if err != nil {
 		return err
 	}
-	store, err := adminclient.NewDocumentStore(client)
+	client = fetchNewestDocument(ctx, client)
+	document := client.GetDocument()
+	// On a machine without an incarnation, nodes with data decide it.
+	nodeFiles, _ := fs.Glob(os.DirFS(string(s.Directory)), "node-*/*") // The pattern is valid.
+	if document == known || document.Incarnation != s.client.GetCluster().Incarnation && (known != nil || len(nodeFiles) > 0) {
+		return nil
+	}
+	cluster, err := document.ApplyToCluster(s.client.GetCluster())
 	if err != nil {
 		return err
 	}
-	if _ = store.ConfirmDocument(ctx); store.GetClient() == client { // The nodes start without the group too.
-		return nil
-	}
-	cluster, document := store.GetClient().GetCluster(), store.GetClient().GetDocument()
 	if err := s.Directory.GetDocumentCache().SaveDocument(document); err != nil {
 		s.Logger.Warn("cannot store the configuration", "cause", err)
 		return nil
@@ -77,6 +76,21 @@ func (s *supervisor) refreshDocument(ctx context.Context) error {
 	s.document.Store(document)
 	s.client, s.nodes = s.client.WithCluster(cluster), s.selectNodes(cluster)
 	return nil
+}
+
+// fetchNewestDocument asks the group, or else the shards' nodes. It returns client if none responds, because the nodes must start without them.
+func fetchNewestDocument(ctx context.Context, client *adminclient.Client) *adminclient.Client {
+	if store, err := adminclient.NewDocumentStore(client); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, documentFetchTimeout)
+		defer cancel()
+		if err, client = store.ConfirmDocument(ctx), store.GetClient(); err == nil {
+			return client
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, documentFetchTimeout)
+	defer cancel()
+	client, _ = client.DiscoverClient(ctx)
+	return client
 }
 
 // pollDocument asks the machine's own nodes of the group, or else another, and with asksShard also a node of a shard,
