@@ -51,6 +51,8 @@ type SharedLog struct {
 	// labelMutex keeps the times of the label in order.
 	labelMutex    sync.Mutex
 	announcedTime atomic.Int64
+	// isWriting is true from BeginBatch until announcedTime explains the timestamp of that write.
+	isWriting atomic.Bool
 }
 
 // retainedGrant holds encoded items: those whose records no checkpoint covers, and always the newest.
@@ -177,6 +179,7 @@ func (l *SharedLog) BeginBatch() (SharedWrite, error) {
 	l.announceWrite()
 	setWriteTime(blocks, len(l.payload), l.offset, l.directory.GetTime())
 	l.payload = l.payload[:0]
+	l.isWriting.Store(true)
 	return SharedWrite{l.files.getFile(getCycle(number)), blocks, l.offset, number}, nil
 }
 
@@ -195,6 +198,7 @@ func (l *SharedLog) FinishBatch(write SharedWrite, writeErr error) error {
 	l.syncedBatch, l.offset = number, l.offset+size
 	// A pause may have made the write later than both recorded times.
 	l.announceWrite()
+	l.isWriting.Store(false)
 	return nil
 }
 
@@ -247,7 +251,8 @@ func (l *SharedLog) VerifyFiles() error {
 	if err := reader.openLog(l.options.FS, l.reference.Path); err != nil {
 		return err
 	}
-	if stamps := reader.stamps; stamps.fingerprint != l.reference.Fingerprint || stamps.areTimesUnequal || stamps.modifyTime > l.announcedTime.Load()+writeTimeTolerance {
+	isLate := !l.isWriting.Load() && reader.stamps.modifyTime > l.announcedTime.Load()+writeTimeTolerance
+	if stamps := reader.stamps; stamps.fingerprint != l.reference.Fingerprint || stamps.areTimesUnequal || isLate {
 		return describeLostFile(l.reference.Path)
 	}
 	return nil
