@@ -12,28 +12,41 @@ import (
 func newExportCommand() *cobra.Command {
 	var (
 		flags      copyFlags
+		archived   archiveFlags
 		options    export.Options
 		outputFile string
 	)
 	command := &cobra.Command{
 		Use:   "export --output FILE",
-		Short: "Write the keys and open holds of a running cluster to CSV files",
+		Short: "Write the keys and open holds of a running cluster or an archive to CSV files",
 		Long: `Write the keys, values, balances and expiry times of a running cluster to a new CSV file, which leasekv import reads.
 The open holds go to a second file, such as limits.holds.csv beside limits.csv.
 
 Each shard is exported as of one log index. FILE appears once it is complete and verified.
 After an interruption, --resume keeps the shards that FILE.partial already holds.
+With --archive and --time, it exports the state at that time, and needs no cluster.
 An import does not recreate holds or request IDs: use leasekv backup to keep them.`,
 		Example: "  leasekv export --config cluster.toml --output limits.csv",
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Options, err = flags.newOptions(command); err != nil {
-				return err
-			}
+		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			startTime := time.Now()
+			if options.Concurrency = flags.concurrency; archived.location == "" {
+				copyOptions, err := flags.newOptions(command)
+				if err != nil {
+					return err
+				}
+				options.Source = export.NewClusterSource(copyOptions)
+			} else {
+				selection, err := archived.selectTime(ctx)
+				if err != nil {
+					return err
+				}
+				defer selection.Close()
+				options.Source = export.NewArchiveSource(selection)
+			}
 			summary, err := export.WriteFile(ctx, options, outputFile)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "exported and verified %d keys in %v, with every write acknowledged before %s; %s lists %d open holds\n",
@@ -45,6 +58,7 @@ An import does not recreate holds or request IDs: use leasekv backup to keep the
 	flags.registerCopyFlags(command)
 	command.Flags().StringVar(&outputFile, "output", "", "new CSV `FILE`")
 	command.Flags().BoolVar(&options.Resumes, "resume", false, "keep the shards of an interrupted export, which lack later writes")
+	archived.registerTimeFlags(command, "resume", "config", "data-dir", "seeds")
 	markFlagsRequired(command, "output")
 	return command
 }

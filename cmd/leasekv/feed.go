@@ -106,10 +106,15 @@ func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client) er
 	return nil
 }
 
+// appendFeedLine appends the JSON object of a record, with shard and id as its first members.
+func appendFeedLine(lines []byte, shard int, id string, object []byte) []byte {
+	return fmt.Appendf(lines, "{\"shard\":%d,\"id\":%q,%s\n", shard, id, object[1:])
+}
+
 func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
 	var lines []byte
 	for _, entry := range batch.Entries {
-		lines = fmt.Appendf(lines, "{\"shard\":%d,\"id\":%q,%s\n", batch.Shard, entry.ID, entry.Data[1:])
+		lines = appendFeedLine(lines, batch.Shard, entry.ID, entry.Data)
 	}
 	if _, err := p.output.Write(lines); err != nil {
 		return err

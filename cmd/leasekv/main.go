@@ -37,7 +37,8 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newGatewayCommand(), newInitCommand(), newAdoptCommand())
 	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(),
 		newSettingCommand(), newPlanCommand(), newCertsCommand(), newUserCommand())
-	addCommandGroup(root, "Load and protect its data:", newImportCommand(), newExportCommand(), newFeedCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newMarkRestoredCommand())
+	addCommandGroup(root, "Load and protect its data:", newImportCommand(), newExportCommand(), newFeedCommand(), newBackupCommand(), newArchiveCommand(),
+		newRestoreCommand(), newRecoverCommand(), newMarkRestoredCommand())
 	addCommandGroup(root, "Test it:", newBenchCommand(), newFaultCommand(), newChaosCommand(), newCheckCommand())
 	root.AddCommand(newVersionCommand(), newGroupNodeCommand())
 	return root

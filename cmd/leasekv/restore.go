@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,14 +14,15 @@ import (
 func newRestoreCommand() *cobra.Command {
 	var (
 		flags               copyFlags
+		archived            archiveFlags
 		inputDirectory      string
 		shards              []int
 		allowsForeignBackup bool
 	)
 	command := &cobra.Command{
-		Use:   "restore --input DIR",
-		Short: "Load a backup into a running cluster that holds no data",
-		Long: `Verify a backup, and load it into a running cluster that holds no data.
+		Use:   "restore {--input DIR | --archive LOCATION --time TIME}",
+		Short: "Load a backup or an archived time into a running cluster that holds no data",
+		Long: `Verify a backup, or replay an archive up to --time, and load it into a running cluster that holds no data.
 
 Start the cluster with leasekv machine or leasekv local. It needs no init, and may have any
 number of shards and replicas. Each shard starts a new epoch, and serves one election timeout
@@ -36,7 +38,17 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			if err := options.Client.GetCluster().CheckShards(shards...); err != nil {
 				return err
 			}
-			source, err := openBackup(command, inputDirectory)
+			var source *backup.Backup
+			if archived.location == "" {
+				source, err = openBackup(command, inputDirectory)
+			} else {
+				var replayDirectory string
+				if replayDirectory, err = os.MkdirTemp(archived.workDirectory, "leasekv-restore-"); err != nil {
+					return fmt.Errorf("--work-dir: %w", err)
+				}
+				defer os.RemoveAll(replayDirectory)
+				source, err = archived.replayArchive(command.Context(), command, replayDirectory, flags.concurrency)
+			}
 			if err != nil {
 				return err
 			}
@@ -66,6 +78,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 	command.Flags().StringVar(&inputDirectory, "input", "", "`DIR` of the backup")
 	command.Flags().IntSliceVar(&shards, "shard", nil, "restore only these shards of the running cluster (default all)")
 	command.Flags().BoolVar(&allowsForeignBackup, "allow-foreign-backup", false, "with --shard, accept a backup of another cluster")
-	markFlagsRequired(command, "input")
+	archived.registerTimeFlags(command, "input")
+	command.MarkFlagsOneRequired("input", "archive")
 	return command
 }

@@ -201,3 +201,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The security files of machine {{ $labels.machine }} are invalid, so its nodes cannot restart."
+
+      - alert: LeasekvArchiveLagging
+        expr: max by (job) (leasekv_archive_lag_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.job }} lacks more than the last 10 s."
+
+      - alert: LeasekvArchiveDown
+        expr: max by (job) (up{job=~"archive-leasekv.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archiver of {{ $labels.job }} does not respond."

@@ -337,3 +337,20 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: warning}
             exp_annotations: {summary: "The configuration group has no leader, so members, settings and users cannot change."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_archive_lag_seconds{job="archive-leasekv"}', values: 1.5x10 30+30x10}
+      - {series: 'up{job="archive-leasekv"}', values: 1x21 0x10}
+    alert_rule_test:
+      - {alertname: LeasekvArchiveLagging, eval_time: 4m}
+      - {alertname: LeasekvArchiveDown, eval_time: 8m}
+      - alertname: LeasekvArchiveLagging
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: archive-leasekv, severity: critical}
+            exp_annotations: {summary: "The archive of archive-leasekv lacks more than the last 10 s."}
+      - alertname: LeasekvArchiveDown
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: archive-leasekv, severity: critical}
+            exp_annotations: {summary: "The archiver of archive-leasekv does not respond."}

@@ -1,4 +1,4 @@
-// Package export writes the keys and the open holds of a running cluster to CSV files. It reads a snapshot of each shard, so
+// Package export writes the keys and the open holds of a running cluster or an archive to CSV files. It reads a snapshot of each shard, so
 // the keys of one authorization are of one moment, and no key is repeated after a failover.
 package export
 
@@ -18,14 +18,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/migrate"
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // Options configures WriteFile.
 type Options struct {
-	backup.Options
+	Source
+	// Concurrency is the number of shards that are exported at a time.
+	Concurrency int
 	// Resumes keeps the shards of an interrupted export, which saves their time. It is off because they
 	// lack later writes; turn it on if the export need only be as new as that run (journal/import-export.md).
 	Resumes bool
@@ -65,15 +66,16 @@ func WriteFile(ctx context.Context, options Options, path string) (Summary, erro
 		return Summary{}, err
 	}
 	defer lock.Close()
-	parts := make([]Summary, options.Client.GetCluster().ShardCount)
+	parts := make([]Summary, options.shardCount)
 	err = adminclient.RunLimited(ctx, len(parts), options.Concurrency, func(ctx context.Context, shard int) (err error) {
 		if parts[shard], err = e.exportShard(ctx, shard); err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
-		options.OnShardCopied()
 		return nil
 	})
-	if err != nil {
+	if err != nil && !e.isResumable {
+		return Summary{}, errors.Join(err, e.removeParts())
+	} else if err != nil {
 		return Summary{}, fmt.Errorf("%w\nthe export is incomplete; --resume continues it from %s", err, e.directory)
 	}
 	joinedPath := filepath.Join(e.directory, "joined.csv")
@@ -96,11 +98,15 @@ func WriteFile(ctx context.Context, options Options, path string) (Summary, erro
 	if err := vfs.SyncDirectory(filepath.Dir(path)); err != nil {
 		return total, err
 	}
-	for shard := range parts {
-		err = errors.Join(err, os.Remove(e.getPath(shard, "json")), os.Remove(e.getPath(shard, "csv")), os.Remove(e.getPath(shard, holdExtension)))
+	return total, e.removeParts()
+}
+
+func (e exporter) removeParts() (err error) {
+	for shard := range e.shardCount {
+		err = errors.Join(err, os.RemoveAll(e.getPath(shard, "json")), os.RemoveAll(e.getPath(shard, "csv")), os.RemoveAll(e.getPath(shard, holdExtension)))
 	}
 	_ = os.Remove(e.directory) // It stays if it holds other files.
-	return total, err
+	return err
 }
 
 func (e exporter) lockDirectory() (*os.File, error) {
@@ -123,7 +129,7 @@ func (e exporter) getPath(shard int, extension string) string {
 
 // exportShard writes the rows of shard, unless an earlier run has.
 func (e exporter) exportShard(ctx context.Context, shard int) (part Summary, err error) {
-	clusterID, summaryPath := e.Client.GetCluster().ID, e.getPath(shard, "json")
+	clusterID, summaryPath := e.clusterID, e.getPath(shard, "json")
 	if e.Resumes {
 		if err := migrate.LoadState(summaryPath, &part); err != nil || part.ClusterID == clusterID {
 			return part, err
@@ -132,7 +138,7 @@ func (e exporter) exportShard(ctx context.Context, shard int) (part Summary, err
 	if err := os.RemoveAll(summaryPath); err != nil {
 		return part, err
 	}
-	part = Summary{ClusterID: clusterID, StartTime: time.Now()}
+	part = Summary{ClusterID: clusterID}
 	if err := writeSynced(e.getPath(shard, "csv"), func(output io.Writer) error { return e.writeRows(ctx, shard, output, &part) }); err != nil {
 		return part, err
 	}
@@ -140,9 +146,9 @@ func (e exporter) exportShard(ctx context.Context, shard int) (part Summary, err
 }
 
 func (e exporter) writeRows(ctx context.Context, shard int, keyOutput io.Writer, part *Summary) error {
-	return writeSynced(e.getPath(shard, holdExtension), func(holdOutput io.Writer) (err error) {
+	return writeSynced(e.getPath(shard, holdExtension), func(holdOutput io.Writer) error {
 		rows := newRowWriter(keyOutput, holdOutput, part)
-		if part.Origin, err = backup.VisitShard(ctx, e.Options.Options, shard, e.getPath(shard, "lkv"), rows.writeRecord); err != nil {
+		if err := e.writeShard(ctx, shard, e.getPath(shard, "lkv"), rows); err != nil {
 			return err
 		}
 		return rows.flushRows()
@@ -166,7 +172,7 @@ func sumParts(parts []Summary) (total Summary, err error) {
 func (e exporter) joinParts(path, header, extension string) error {
 	return writeSynced(path, func(output io.Writer) error {
 		_, err := io.WriteString(output, header)
-		for shard := 0; shard < e.Client.GetCluster().ShardCount && err == nil; shard++ {
+		for shard := 0; shard < e.shardCount && err == nil; shard++ {
 			err = copyFile(output, e.getPath(shard, extension))
 		}
 		return err

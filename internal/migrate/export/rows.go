@@ -17,7 +17,9 @@ import (
 type rowWriter struct {
 	keyRows, holdRows *csv.Writer
 	part              *Summary
-	// logStartTime is the wall time of log time 0. It is read after the snapshot, so no key expires early.
+	// getSnapshotTime must not return a time before the snapshot, so that no key expires early.
+	getSnapshotTime func() time.Time
+	// logStartTime is the wall time of log time 0.
 	logStartTime time.Time
 	// generations holds the balances with open holds, by the hash of their keys. Keys precede holds in a snapshot.
 	generations map[uint64]kv.Generation
@@ -34,7 +36,7 @@ func newRowWriter(keyOutput, holdOutput io.Writer, part *Summary) *rowWriter {
 func (w *rowWriter) writeRecord(stored kv.Record) error {
 	switch stored.Kind {
 	case kv.RecordHeader:
-		w.logStartTime = time.Now().Add(-time.Duration(stored.Time))
+		w.logStartTime = w.getSnapshotTime().Add(-time.Duration(stored.Time))
 	case kv.RecordKey:
 		return w.writeKey(&stored)
 	case kv.RecordHolds:

@@ -1,0 +1,206 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	segmentInterval = time.Second
+	pollInterval    = 100 * time.Millisecond
+	retryInterval   = time.Second
+	// maxBaseRetryInterval limits the snapshots that the nodes write while the store refuses bases.
+	maxBaseRetryInterval = 5 * time.Minute
+	retentionInterval    = time.Minute
+	// segmentTimeout limits one attempt to store a segment.
+	segmentTimeout = 20 * time.Second
+)
+
+// Options configures an Archiver.
+type Options struct {
+	backup.Options
+	Source Source
+	// FeedClient must accept only the incarnation of Source.
+	FeedClient              *client.Client
+	BaseInterval, Retention time.Duration
+	// WorkDirectory holds the copies of up to Concurrency shards.
+	WorkDirectory string
+}
+
+// Archiver keeps an archive of a running cluster current.
+type Archiver struct {
+	Options
+	writer    *writer
+	copySlots *semaphore.Weighted
+	startTime Time
+}
+
+// NewArchiver continues or begins the archive. It refuses that of another incarnation.
+func NewArchiver(ctx context.Context, archive *Archive, options Options) (*Archiver, error) {
+	w, err := archive.openWriter(ctx, options.Source, options.Client.GetCluster().BuildSlotMap())
+	return &Archiver{Options: options, writer: w, copySlots: semaphore.NewWeighted(int64(options.Concurrency)), startTime: getCurrentTime()}, err
+}
+
+// NewLagMetric returns the gauge that alerts.yml watches.
+func (a *Archiver) NewLagMetric() prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "leasekv_archive_lag_seconds", Help: "Age of the last time up to which every shard can be restored, or of the process before the first."}
+	return prometheus.NewGaugeFunc(options, func() float64 {
+		return time.Since(time.UnixMilli(int64(cmp.Or(a.writer.getCompleteTime(), a.startTime)))).Seconds()
+	})
+}
+
+// RunUntilDone archives until ctx ends, and then stores the buffered records. Once it has
+// stored one segment, it outlasts failures of the cluster and of the store.
+func (a *Archiver) RunUntilDone(ctx context.Context) error {
+	if err := a.flushSegment(ctx, false); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range a.writer.slotMap.CountShards() {
+		group.Go(func() error { a.followShard(ctx, shard); return nil })
+		group.Go(func() error { a.renewBases(ctx, shard); return nil })
+	}
+	group.Go(func() error { a.enforceRetention(ctx); return nil })
+	group.Go(func() error { return a.writeSegments(ctx) })
+	return group.Wait()
+}
+
+func (a *Archiver) writeSegments(ctx context.Context) error {
+	for ticks, isCurrent := time.Tick(segmentInterval), false; ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return a.flushSegment(ctx, false)
+		}
+		if err := a.flushSegment(ctx, true); err != nil {
+			return err
+		}
+		const maxLag = 5 * time.Second
+		completeTime, wasCurrent := a.writer.getCompleteTime(), isCurrent
+		if isCurrent = completeTime >= max(a.startTime, getCurrentTime().addDuration(-maxLag)); isCurrent && !wasCurrent {
+			a.Logger.Info("the archive is current", "complete_until", completeTime)
+		} else if wasCurrent && !isCurrent {
+			a.Logger.Warn("the archive lags", "complete_until", completeTime)
+		}
+	}
+}
+
+// flushSegment finishes its attempt even if ctx ends.
+func (a *Archiver) flushSegment(ctx context.Context, retries bool) error {
+	s, err := a.writer.takeSegment(getCurrentTime)
+	if err != nil {
+		return err
+	}
+	for {
+		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), segmentTimeout)
+		err := a.writer.storeSegment(attemptCtx, s)
+		cancel()
+		if err == nil || !retries || errors.Is(err, errOtherWriter) {
+			return err
+		}
+		a.Logger.Warn("cannot store a segment, and will retry", "error", err)
+		retries = clock.SleepUntilDone(ctx, retryInterval)
+	}
+}
+
+func (a *Archiver) followShard(ctx context.Context, shard int) {
+	for {
+		switch err := a.copyFeed(ctx, shard); {
+		case ctx.Err() != nil:
+			return
+		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory):
+			a.Logger.Warn("the archive has a gap until the next base backup of the shard", "shard", shard, "cause", err)
+			for !a.writer.endChain(shard) && ctx.Err() == nil {
+				clock.SleepUntilDone(ctx, pollInterval)
+			}
+		default:
+			a.Logger.Warn("cannot read the feed, and will retry", "shard", shard, "error", err)
+			clock.SleepUntilDone(ctx, retryInterval)
+		}
+	}
+}
+
+func (a *Archiver) copyFeed(ctx context.Context, shard int) error {
+	for batch, err := range a.FeedClient.FollowRawShardFeed(ctx, shard, a.writer.getCursor(shard)) {
+		if err == nil {
+			err = a.writer.addBatch(batch)
+		}
+		for errors.Is(err, errBufferFull) && clock.SleepUntilDone(ctx, pollInterval) {
+			err = a.writer.addBatch(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archiver) renewBases(ctx context.Context, shard int) {
+	for interval := pollInterval; clock.SleepUntilDone(ctx, interval); {
+		id, isDue := a.writer.planBase(shard, getCurrentTime().addDuration(-a.BaseInterval))
+		if !isDue {
+			continue
+		}
+		if err := a.copyBase(ctx, id); err == nil {
+			interval = pollInterval
+			a.Logger.Info("stored a base backup", "shard", shard)
+		} else if ctx.Err() == nil {
+			interval = min(max(2*interval, retryInterval), maxBaseRetryInterval)
+			a.Logger.Warn("cannot store a base backup, and will retry", "shard", shard, "error", err)
+		}
+	}
+}
+
+func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
+	if err := a.copySlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.copySlots.Release(1)
+	file, err := createUnlinkedFile(a.WorkDirectory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	options := a.Options.Options
+	options.Client = backup.FindNewestDocument(ctx, options.Client)
+	origin, err := backup.CopyShard(ctx, options, id.shard, fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+	if err != nil {
+		return err
+	}
+	if id.time = getCurrentTime(); origin != a.Source.Origin {
+		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: restart the command with a new location", origin, a.Source)
+	}
+	return a.writer.storeBase(ctx, id, backup.FetchConfiguration(ctx, options), file)
+}
+
+func (a *Archiver) enforceRetention(ctx context.Context) {
+	for clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
+		if err := a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention), a.writer.slotMap.CountShards()); err != nil && ctx.Err() == nil {
+			a.Logger.Warn("cannot delete expired objects, and will retry", "error", err)
+		}
+	}
+}
+
+// createUnlinkedFile returns a temporary file that does not outlast a killed process, because its data is not encrypted.
+func createUnlinkedFile(directory string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "leasekv-archive-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

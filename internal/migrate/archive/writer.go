@@ -1,0 +1,256 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// maxPendingSize is the size of the buffered records from which no more are accepted.
+const maxPendingSize = 64 << 20
+
+var (
+	errNewHistory  = errors.New("the feed has begun a new history")
+	errBufferFull  = errors.New("the buffer of the next segment is full")
+	errOtherWriter = errors.New("another process writes to this archive")
+)
+
+// writer turns batches of the feed into segments, and shard files into bases. It has no clock and no connection to the cluster.
+type writer struct {
+	*Archive
+	source  Source
+	slotMap *slot.Map
+
+	mutex sync.Mutex
+	// pending holds the next section of each shard that has a chain.
+	pending     map[int]*section
+	pendingSize int
+	// lastSegment is the number of the last durable segment, and storedTimes holds the last restorable time of each shard.
+	lastSegment uint64
+	storedTimes map[int]Time
+	lastBases   map[int]baseID
+}
+
+// openWriter continues the chains of the last segment.
+func (a *Archive) openWriter(ctx context.Context, source Source, slotMap *slot.Map) (*writer, error) {
+	w := &writer{Archive: a, source: source, slotMap: slotMap, pending: map[int]*section{}, storedTimes: map[int]Time{}, lastBases: map[int]baseID{}}
+	bases, err := a.listBases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var lastName string
+	for shard, ids := range bases {
+		id := ids[len(ids)-1]
+		w.lastBases[shard], w.lastSegment, lastName = id, max(w.lastSegment, id.firstSegment-1), id.formatName()
+	}
+	numbers, err := a.listSegments(ctx, w.lastSegment)
+	if len(numbers) > 0 {
+		w.lastSegment = numbers[len(numbers)-1]
+		lastName = formatSegmentName(w.lastSegment)
+	}
+	if err != nil || lastName == "" {
+		return w, err
+	}
+	last, err := a.readObject(ctx, lastName, a.verifyPayload)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("cannot continue the archive: %w; if that object is damaged, delete it", err)
+	case last.Source != source:
+		return nil, fmt.Errorf("the archive is of %v, but this is %v: use a new location", last.Source, source)
+	case last.isEncrypted != (len(a.Recipients) > 0):
+		return nil, fmt.Errorf("encryption cannot be turned on or off in an existing archive (encrypted: %t): check --recipients-file, or use a new location", last.isEncrypted)
+	}
+	for _, stored := range last.sections {
+		w.pending[stored.shard] = stored.newSuccessor()
+	}
+	w.updateStoredTimes(last.sections)
+	return w, nil
+}
+
+func (s *section) newSuccessor() *section {
+	return &section{shard: s.shard, chainID: s.chainID, start: s.end, end: s.end, completeTime: s.completeTime}
+}
+
+// getCursor returns the position from which the feed of shard must be read.
+func (w *writer) getCursor(shard int) string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if pending := w.pending[shard]; pending != nil {
+		return pending.end.String()
+	}
+	return client.FeedEnd
+}
+
+// endChain reports whether it has ended the chain of shard, which it does only once a segment has taken all its records.
+func (w *writer) endChain(shard int) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if pending := w.pending[shard]; pending != nil && len(pending.records) > 0 {
+		return false
+	}
+	delete(w.pending, shard)
+	return true
+}
+
+// addBatch buffers the batch that follows getCursor, or nothing if it fails.
+func (w *writer) addBatch(batch client.FeedBatch) error {
+	end, err := kv.ParseFeedID(batch.Cursor)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	pending := w.pending[batch.Shard]
+	switch {
+	case w.pendingSize >= maxPendingSize:
+		return errBufferFull
+	case pending == nil:
+		pending = &section{shard: batch.Shard, chainID: rand.Uint64(), start: end}
+		w.pending[batch.Shard] = pending
+	case end.History != pending.end.History && (pending.end != kv.FeedBeginning || !beginsOnEmptyShard(batch)):
+		return errNewHistory
+	}
+	for _, entry := range batch.Entries {
+		pending.records = wire.AppendBytes(pending.records, entry.Data)
+	}
+	w.pendingSize += len(pending.records) - pending.size
+	if pending.end, pending.size = end, len(pending.records); !batch.CompleteTime.IsZero() {
+		pending.completeTime = Time(batch.CompleteTime.UnixMilli())
+	}
+	return nil
+}
+
+// beginsOnEmptyShard takes the first batch of a feed.
+func beginsOnEmptyShard(batch client.FeedBatch) bool {
+	var record kv.FeedRecord
+	return len(batch.Entries) > 0 && record.DecodeRecord(kv.FeedID{}, batch.Entries[0].Data) == nil && record.Changes[0].Op != kv.OpFeedStart
+}
+
+// encodedSegment is retried unchanged until it is stored.
+type encodedSegment struct {
+	header
+	data bytes.Buffer
+}
+
+// takeSegment empties the buffer. The result must be stored before the next call.
+func (w *writer) takeSegment(getTime func() Time) (*encodedSegment, error) {
+	var parts []io.Reader
+	w.mutex.Lock()
+	s := &encodedSegment{header: header{Source: w.source, name: formatSegmentName(w.lastSegment + 1), time: getTime()}}
+	for _, shard := range slices.Sorted(maps.Keys(w.pending)) {
+		pending := w.pending[shard]
+		s.sections, parts = append(s.sections, *pending), append(parts, bytes.NewReader(pending.records))
+		w.pending[shard] = pending.newSuccessor()
+	}
+	w.pendingSize = 0
+	w.mutex.Unlock()
+	return s, writeObject(&s.data, s.header, io.MultiReader(parts...), w.Recipients)
+}
+
+// storeSegment can be repeated after an error other than errOtherWriter.
+func (w *writer) storeSegment(ctx context.Context, s *encodedSegment) error {
+	err := w.Store.CreateObject(ctx, s.name, bytes.NewReader(s.data.Bytes()), int64(s.data.Len()))
+	if errors.Is(err, fs.ErrExist) {
+		err = w.compareSegment(ctx, s)
+	}
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastSegment++
+	w.updateStoredTimes(s.sections)
+	return nil
+}
+
+func (w *writer) updateStoredTimes(sections []section) {
+	for _, stored := range sections {
+		if base := w.lastBases[stored.shard]; base.chainID == stored.chainID && base.time <= stored.completeTime {
+			w.storedTimes[stored.shard] = stored.completeTime
+		}
+	}
+}
+
+// compareSegment succeeds if an earlier attempt, whose reply was lost, has stored s.
+func (w *writer) compareSegment(ctx context.Context, s *encodedSegment) error {
+	input, err := w.Store.OpenObject(ctx, s.name)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	stored, err := io.ReadAll(io.LimitReader(input, int64(s.data.Len())+1))
+	if err == nil && !bytes.Equal(stored, s.data.Bytes()) {
+		return fmt.Errorf("%w: it has stored %s", errOtherWriter, s.name)
+	}
+	return err
+}
+
+// planBase reports whether the chain of shard lacks a base from minTime on. The copy of the shard must begin after this call.
+func (w *writer) planBase(shard int, minTime Time) (id baseID, isDue bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	pending, last := w.pending[shard], w.lastBases[shard]
+	if pending == nil {
+		return id, false
+	}
+	return baseID{shard: shard, firstSegment: w.lastSegment + 1, chainID: pending.chainID}, last.chainID != pending.chainID || last.time < minTime
+}
+
+// storeBase takes a result of planBase, with the time at which the copy ended.
+func (w *writer) storeBase(ctx context.Context, id baseID, document []byte, shardFile io.ReaderAt) error {
+	h := header{
+		Source: w.source, name: id.formatName(), time: id.time,
+		documentSize: len(document), shardCount: w.slotMap.CountShards(), slots: w.slotMap.GetSlots(id.shard),
+	}
+	reader, err := shardfile.NewReader(io.NewSectionReader(shardFile, 0, math.MaxInt64))
+	if err != nil {
+		return err
+	}
+	firstChunk, err := reader.ReadChunk()
+	if err == nil {
+		h.cursor, _, err = kv.FindSnapshotCursor(firstChunk)
+	}
+	if err != nil {
+		return err
+	}
+	var encoder sync.WaitGroup
+	input, output := io.Pipe()
+	defer encoder.Wait()
+	defer input.Close()
+	encoder.Go(func() {
+		payload := io.MultiReader(bytes.NewReader(document), io.NewSectionReader(shardFile, 0, math.MaxInt64))
+		output.CloseWithError(writeObject(output, h, payload, w.Recipients))
+	})
+	if err := w.Store.CreateObject(ctx, h.name, input, -1); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastBases[id.shard] = id
+	return nil
+}
+
+// getCompleteTime returns the time up to which every shard can be restored, or 0 if that is unknown.
+func (w *writer) getCompleteTime() Time {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	completeTime := Latest
+	for shard := range w.slotMap.CountShards() {
+		completeTime = min(completeTime, w.storedTimes[shard])
+	}
+	return completeTime
+}

@@ -1,0 +1,33 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// AssembleBackup returns a temporary backup of the states that loadState fills, and sets the elements of manifest.Shards.
+// It writes only the shard files to directory, and does not sync them.
+func AssembleBackup(ctx context.Context, directory string, manifest *Manifest, concurrency int, loadState func(context.Context, int, *kv.State) error) (*Backup, error) {
+	b := &Backup{Directory: directory, Manifest: manifest, slotMap: slot.NewEvenMap(len(manifest.Shards))}
+	return b, runForShards(ctx, slot.ListShards(len(manifest.Shards)), concurrency, func(ctx context.Context, shard int) error {
+		state := kv.NewState()
+		defer state.Close()
+		if err := loadState(ctx, shard, state); err != nil {
+			return err
+		}
+		file, err := os.OpenFile(getShardPath(directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+		if err != nil {
+			return err
+		}
+		err = streamState(state, state.GetTime(), func(input io.Reader) (err error) {
+			manifest.Shards[shard], err = summarizeShard(ctx, io.TeeReader(input, file), b.slotMap.GetSlots(shard))
+			return err
+		})
+		return errors.Join(err, file.Close())
+	})
+}

@@ -1,0 +1,94 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// partSize is the buffer of one upload of unknown size. With S3's 10,000 parts, it limits an object to 156 GiB.
+const partSize = 16 << 20
+
+// S3Options locates an S3-compatible service. There is no default endpoint, and no request to an instance metadata service.
+type S3Options struct {
+	// Endpoint is an http or https URL without a path.
+	Endpoint string
+	// Region is requested from the service if it is empty.
+	Region string
+	// CredentialsFile is in the format of the AWS CLI. If it is empty, the credentials are those of the environment.
+	CredentialsFile string
+}
+
+type bucket struct {
+	client *minio.Client
+	// prefix is empty or ends with a slash.
+	name, prefix string
+}
+
+func openBucket(path string, options S3Options) (Store, error) {
+	endpoint, err := url.Parse(options.Endpoint)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("the S3 endpoint %q must have the form https://HOST[:PORT] or http://HOST[:PORT]", options.Endpoint)
+	}
+	source := credentials.NewEnvAWS()
+	if options.CredentialsFile != "" {
+		source = credentials.NewFileAWSCredentials(options.CredentialsFile, "")
+	}
+	if value, err := source.GetWithContext(nil); err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
+		return nil, errors.Join(errors.New("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a credentials file with both"), err)
+	}
+	b := &bucket{}
+	b.name, b.prefix, _ = strings.Cut(strings.TrimRight(path, "/")+"/", "/")
+	b.client, err = minio.New(endpoint.Host, &minio.Options{Creds: source, Secure: endpoint.Scheme == "https", Region: options.Region})
+	return b, err
+}
+
+func (b *bucket) convertError(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case minio.PreconditionFailed:
+		err = fs.ErrExist
+	}
+	return fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, err)
+}
+
+func (b *bucket) CreateObject(ctx context.Context, name string, input io.Reader, size int64) error {
+	options := minio.PutObjectOptions{PartSize: partSize, DisableMultipart: size >= 0, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, input, size, options)
+	return b.convertError(name, err)
+}
+
+func (b *bucket) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	return body, b.convertError(name, err)
+}
+
+func (b *bucket) ListObjects(ctx context.Context, directory, startName string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/"}
+	if startName != "" {
+		options.StartAfter = b.prefix + startName
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if object.Err != nil {
+			return nil, b.convertError(directory, object.Err)
+		}
+		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+	}
+	return names, context.Cause(ctx)
+}
+
+func (b *bucket) DeleteObject(ctx context.Context, name string) error {
+	return b.convertError(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+}
