@@ -130,6 +130,8 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 		return m.formatSlots()
 	case name == "READONLY":
 		return []byte("+OK\r\n")
+	case name == "PING":
+		return []byte("+PONG\r\n")
 	case name == "INFO":
 		return []byte("$0\r\n\r\n")
 	case name == "COMMAND" && m.hasDebit:
