@@ -86,7 +86,7 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 }
 
 func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
-	now, keyPrefix := c.session.readClock(), c.shards[batch.Shard].keyPrefix
+	keyPrefix := c.shards[batch.Shard].keyPrefix
 	for _, entry := range batch.Entries {
 		if !strings.Contains(string(entry.Data), keyPrefix) {
 			continue
@@ -97,6 +97,7 @@ func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
 		}
 		// The history lacks the write of acceptsPayments.
 		if record.Key != keyPrefix+"payments" {
+			now := c.session.readClock()
 			c.recorder.Record(batch.Shard, history.Operation{
 				Span: history.Span{Start: now, End: now}, Command: history.Consume, Outcome: history.Answered, RecordID: entry.ID, Record: &record,
 			})
