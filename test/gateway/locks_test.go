@@ -141,6 +141,9 @@ func (h *lockHistory) useLock(run actionFunc, worker int, name string) {
 	startTime := time.Now()
 	if run(worker, "extend", name) == "true" {
 		expiryTime = startTime.Add(lockTTL)
+	} else if name == "redlock" && startTime.Before(expiryTime) {
+		// This library releases the lock itself when an extension fails.
+		expiryTime = startTime.Add(time.Nanosecond)
 	}
 	time.Sleep(5 * time.Millisecond)
 	endTime := slices.MinFunc([]time.Time{time.Now(), expiryTime}, time.Time.Compare)
