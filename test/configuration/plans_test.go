@@ -30,6 +30,7 @@ func TestPlanOutlastsItsCommandItsReconcilerAndTheGroup(t *testing.T) {
 	c.stopGroup()()
 
 	assert.Contains(t, c.requireSuccess("plan", "wait", "1"), "configuration group: remove node")
+	assert.Contains(t, c.requireSuccess("status"), " of 3 machines")
 	c.requireMachines("m2", "m3", "m4")
 	finishLoad()
 

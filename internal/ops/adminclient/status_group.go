@@ -42,6 +42,11 @@ func (c *Client) getGroupStatus(ctx context.Context) *GroupStatus {
 		report, _ := group.FetchNewerDocument(ctx, leader, document.Revision) // The known document is at most a little older.
 		document, status.LeaderMachine = cmp.Or(report.Document, document), leader.Machine
 	}
+	if document.Group.Revision != c.document.Group.Revision {
+		if current, err := c.WithDocument(document); err == nil {
+			return current.getGroupStatus(ctx)
+		}
+	}
 	status.Revision = document.Revision
 	for _, plan := range document.ListRunningPlans() {
 		status.Plans = append(status.Plans, PlanStatus{plan.ID, plan.Command, plan.DescribeState(), plan.DoneCount, plan.StepCount})
