@@ -57,7 +57,7 @@ main)
 	measure_system "$large_flags" "$@" leasekv preload 4000000 400000 4000000 400000 4000000 memory \
 		"transfer: --driver client" "kill: --driver client" restart
 	;;
-gateways) measure_repeatedly "--flags=--keys 10000000 --duration 10s" "$@" leasekv nodes gateways "gateways: --gateway-by-shard" ;;
+gateways) measure_repeatedly "--flags=--keys 10000000 --duration 10s" "$@" leasekv "nodes: --direct" routed gateways "gateways/reads: --write-rate 0" 4000000 ;;
 service)
 	measure_repeatedly "$large_flags" "$@" leasekv 400000/routed gateways/any "400000/nodes: --direct" 4000000/routed "debits: --write-rate 200000" \
 		service-{kill,pause}": --duration 8s"

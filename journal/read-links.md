@@ -21,7 +21,7 @@ About 5% of the reads meet the lock or a pending key, so they set the p99. Forwa
 ## Measurements
 
 64 x 5 nodes on 32 virtual CPUs, 2 million keys, runs of 3 s. *Routed* is the generator with the Go client's routing, and *plain* sends any key to any gateway, on 40 read connections.
-Unless stated, writes took the path without the machine service's log, steal was at most 0.3 CPUs and the generator's lag at most 0.3 ms. Most cells are single runs; [Results](../docs/results.md#gateway) has repeated ones.
+Unless stated, writes took the path without the machine service's log, steal was at most 0.3 CPUs and the generator's lag at most 0.3 ms. Most cells are single runs. The one series of three alternating runs had a steal of 5 to 19 CPUs ([results](../docs/results.md#gateway)).
 
 | Change | Read p99, ms | Gateway cores |
 |---|---|---|
@@ -42,19 +42,21 @@ Unless stated, writes took the path without the machine service's log, steal was
 **Loops follow the load.** One loop saves 2.6 to 4.7 cores at peak, but is saturated at ten times peak, and no count of connections predicts that. So connections move between loops. Ten times the reads, without writes, then had a p99 of 1.2 ms on 8.8 cores, with a steal of 1.1.
 
 **Wrong guess: a short wait before falling back is harmless.** At ten times peak, applies took over 10 ms, so the reads of hot keys went to their leaders. So did all reads of a shard once 4,096 had passed a held one.
-The leaders then slowed further, and 0.5 and 1.4 million reads failed in two runs, with a steal of 2 to 3.5. A router now leaves only a gateway that is silent or very late, and only the first held read of a slot is retried. The p99 was then 9.7 ms twice, without failures, against 1.7 s at the nodes.
+The leaders then slowed further, and 0.5 and 1.4 million reads failed in two runs, with a steal of 1.7 and 3.5. A router now leaves only a gateway that is silent or very late, and only the first held read of a slot is retried. The p99 was then 9.7 ms twice, without failures, against 1.7 s at the nodes.
 
 ## What limits it
 
 **Plain clients: system calls.** An iteration makes about 24 sends and as many reads, for 35 requests: 8 clients, 8 links and the debits. In a profile, 70% of a gateway's time was in system calls, 47% in `sendto`, which on loopback includes the receiver's TCP, and 18% in `recvfrom`. Lookups took 7%.
-The entries to the kernel took under 3%, so io_uring was not tried. One connection for both directions between two gateways would save a sixth of the calls.
+The entries to the kernel took at most 3%, so io_uring was not tried. One connection for both directions between two gateways would save a sixth of the calls.
 
 **The tail: pending keys.** From the announcement of a commit until its confirmation, neither value of a key is safe, because followers serve reads too. The read p99 therefore contains one round trip between the services and the leader's apply, and follows the write path when that saturates.
 A plain client's replies keep their order, so nearly all of its reads can wait behind such a key.
 
 ## Checks
 
+- On 6 x 3 nodes of a saturated host, the longest read was 35 and 43 ms while the leader's gateway was paused, for the Go client and at another gateway. When it was killed, they were 8 and 53 ms. None failed.
+  At peak with the service's log, a pause gave 110 ms, presumably because pending keys wait for the 100 ms after which nodes leave a silent service.
 - The simulator runs the real queue with held reads, and a reader that times the lease on the slowest allowed clock. Two more planted defects, which ignore the read mode and the window, fail at the seeds 86 and 2. 3,000 seeds had no violation of a read.
 - The simulation of a slot's order has 200 more seeds with a link that declines and fails. A mutant that does not tell the link from a node's connection fails it.
 - `test/gateway/read_links_test.go` slows an isolated leader's clock twentyfold. Its own gateway then serves a stale value, which the serving intervals show, while the Go client and another gateway read the new one.
-- 23 chaos scenarios ran with `--gateways` on 2 x 5 nodes, 11 of them with TLS, the `fast` profile and the Go client. None violated P1 to P8.
+- 24 chaos scenarios ran with `--gateways` on 2 x 5 nodes, 11 of them with TLS, the `fast` profile and the Go client. None violated P1 to P8.
