@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -24,4 +25,42 @@ func TestSharedLogDistinguishesItsPausedWriteFromAForeignOne(t *testing.T) {
 	require.NoError(t, log.FinishBatch(write, nil))
 	require.NoError(t, log.VerifyFiles())
 	require.ErrorContains(t, verifyAfterLateWrite(), "another program")
+}
+
+// labelHookDirectory runs beforeLabel between the scan of the files and the read of the label.
+type labelHookDirectory struct {
+	vfs.Directory
+	beforeLabel func()
+}
+
+func (d labelHookDirectory) GetLabel() ([]byte, error) {
+	d.beforeLabel()
+	return d.Directory.GetLabel()
+}
+
+func TestSharedLogIsReadBesideItsWriterWithoutABootRecord(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		disk := vfs.NewMemory(1)
+		log, err := CreateSharedLog(SharedLogOptions{FS: disk, ParentDirectory: "service", ID: 1, FileSize: 64 * vfs.BlockSize})
+		require.NoError(t, err)
+		require.NoError(t, log.AddRecord(&grant.Terms{ID: 1, DirectoryID: "node", OpeningBatch: 1}, grant.Checkpoint{}, 1, []byte("record")))
+		require.NoError(t, log.WriteBatch())
+		reader := sharedReader{reference: log.GetReference(), directoryID: "node"}
+		if isDamaged {
+			disk.FlipBit(reader.reference.Path, sharedFileNames[1], 8*(firstBatchOffset+vfs.BlockSize+50))
+		}
+		require.NoError(t, reader.openLog(disk, reader.reference.Path))
+		reader.bootRecord, reader.directory = nil, labelHookDirectory{reader.directory, func() {
+			require.NoError(t, log.WriteBatch())
+			log.RenewLabel()
+		}}
+		scan, err := reader.readItems()
+		require.NoError(t, err)
+		if isDamaged {
+			require.ErrorContains(t, scan.damage, "checksum mismatch")
+		} else {
+			require.NoError(t, scan.damage)
+			require.Len(t, scan.items, 1)
+		}
+	}
 }

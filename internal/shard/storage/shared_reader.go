@@ -102,8 +102,26 @@ func (r *sharedReader) findNewestCycle() (cycle uint64, err error) {
 	return max(cycle, 1), nil
 }
 
-// scanWithoutBootRecord reads both files, in which only the batch after the last complete one may be torn.
+// scanWithoutBootRecord repeats a scan that finds damage, because the writer can outlive the deletion of its boot record,
+// and then overtakes the scan. If it has since completed the missing batch, it had synced no later one before the call.
 func (r *sharedReader) scanWithoutBootRecord(cycle uint64) (sharedScan, error) {
+	first, err := r.scanBothFiles(cycle)
+	if err != nil || first.damage == nil {
+		return first, err
+	}
+	second, err := r.scanBothFiles(cycle)
+	if err != nil || second.lastBatch <= first.lastBatch {
+		return first, err
+	}
+	stamps, err := r.files.readStamps()
+	if stamps.modifyTime != r.stamps.modifyTime {
+		second.damage = nil
+	}
+	return second, err
+}
+
+// scanBothFiles allows only the batch after the last complete one to be torn.
+func (r *sharedReader) scanBothFiles(cycle uint64) (sharedScan, error) {
 	scan, err := r.scanCycle(cycle, 0)
 	if err != nil {
 		return scan, err
