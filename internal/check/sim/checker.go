@@ -39,6 +39,8 @@ type checker struct {
 	programs     programChecker
 	payments     paymentChecker
 	feed         feedChecker
+	// moves is nil unless the shard is part of a moveWorld, which then checks the feed.
+	moves *shardChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 	// hasForked is true after a rollback outside the fault model, which permits conflicts and overlapping leases.
@@ -128,7 +130,9 @@ func (c *cluster) checkLease(n *node) {
 			c.reportViolation(CheckLeaseOverlap, "%v and %v both hold a lease", n, other)
 		}
 	}
-	n.process.recordUnaffectedKeys()
+	if n.process.recordUnaffectedKeys(); c.moves != nil {
+		c.recordCoveredSlots(n)
+	}
 	if !wasServing && !n.process.hasPendingModelKey() {
 		state := n.process.replica.GetState()
 		if values := readModelKeys(state); n != c.corrupted || state.CheckIntegrity() == nil {
@@ -191,7 +195,10 @@ func (c *cluster) checkState(n *node) {
 	if status.StateHash != expected.stateHash {
 		c.reportViolation(CheckEqualState, "%v and %v have different state hashes at index %d", n, expected.hashSource, expected.Index)
 	}
-	if c.settings.FeedCapacity > 0 {
+	if c.moves != nil && expected.Index == c.getCommitIndex() && status.StateHash != c.moves.state.GetHash() {
+		c.reportViolation(CheckEqualState, "%v and the checker of the moving slots have different state hashes at index %d", n, expected.Index)
+	}
+	if c.settings.FeedCapacity > 0 && c.moves == nil {
 		c.checkFeed(n, expected)
 	}
 }
@@ -209,10 +216,13 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 	c.payments.isUpgraded = n.process.replica.GetState().IsTrackingChanges()
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-			if element := reader.ReadBytes(); !kv.IsAnnotation(element) {
+			if element := reader.ReadBytes(); !kv.IsAnnotation(element) && !c.isMoveCommand(element) {
 				c.recordExecution(entry, element)
 			}
 		}
+	}
+	if c.moves != nil {
+		c.recordMoveCommit(n, entry)
 	}
 	c.checkLogTime(entry)
 	c.checkConfirmation(n, entry)

@@ -138,14 +138,16 @@ func (c *cluster) reportViolation(check Check, format string, arguments ...any) 
 }
 
 // catchViolation calls run and returns the violation or the panic that ended it, or nil.
-func (c *cluster) catchViolation(run func()) (violation *Violation) {
+func (c *cluster) catchViolation(run func()) *Violation { return catchViolation(c.seed, &c.now, run) }
+
+func catchViolation(seed uint64, now *time.Duration, run func()) (violation *Violation) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case *Violation:
 			violation = cause
 		default:
-			violation = &Violation{Seed: c.seed, Check: CheckProcessFailure, Time: c.now, Detail: fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
+			violation = &Violation{Seed: seed, Check: CheckProcessFailure, Time: *now, Detail: fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
 		}
 	}()
 	run()

@@ -57,7 +57,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 		}
 		for index, key := range batch.keys[:requestCount] {
 			value, keyType := state.GetTypedValue(key)
-			if keyType == kv.TypeHash || len(output) >= maxOutputSize || !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
+			if keyType == kv.TypeHash || len(output) >= maxOutputSize || !s.servesKey(state, key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, keyType == kv.TypeString)
@@ -69,8 +69,12 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 	return output, consumed, readCount
 }
 
-func (s *NodeServer) ownsKey(key []byte) bool {
-	return len(key) <= kv.MaxKeySize && s.slots.Contains(slot.ComputeSlot(key))
+func (s *NodeServer) servesKey(state *kv.State, key []byte) bool {
+	if len(key) > kv.MaxKeySize {
+		return false
+	}
+	number := slot.ComputeSlot(key)
+	return s.slots.Contains(number) && (!state.HasSlotTable() || s.replica.ServesSlot(number))
 }
 
 func appendValue(output []byte, version resp.Version, value []byte, found bool) []byte {

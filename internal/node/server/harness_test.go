@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -37,6 +38,8 @@ type proposal struct {
 
 // fakeReplica lets a test decide the outcome and the time of every commit, confirmation and lease check.
 type fakeReplica struct {
+	session.SlotOwner // nil: the state has no slot table
+
 	failedFollowers []raft.NodeID
 	state           *kv.State
 	route           replica.Route

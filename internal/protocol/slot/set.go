@@ -48,6 +48,25 @@ func (s Set) Intersects(other Set) bool {
 	return false
 }
 
+// AppendRange adds slots, which must follow those of the set. Like append, it may modify s.
+func (s Set) AppendRange(slots Range) Set {
+	if last := len(s) - 1; last >= 0 && s[last].Last+1 == slots.First {
+		s[last].Last = slots.Last
+		return s
+	}
+	return append(s, slots)
+}
+
+// ComputeIntersection returns the slots that are in both sets.
+func (s Set) ComputeIntersection(other Set) (common Set) {
+	for _, slots := range other {
+		for index := s.findRange(slots.First); index < len(s) && s[index].First <= slots.Last; index++ {
+			common = append(common, Range{max(s[index].First, slots.First), min(s[index].Last, slots.Last)})
+		}
+	}
+	return common
+}
+
 // CountSlots returns the size of the set.
 func (s Set) CountSlots() (slotCount int) {
 	for _, slots := range s {

@@ -24,6 +24,10 @@ func (s *State) ApplyCommand(encoded []byte, result *Result) error {
 		return fmt.Errorf("decode command of %d bytes: %w", len(encoded), err)
 	}
 	s.sweepExpired(sweepBudgetPerKey * len(s.command.Keys))
+	if s.slots != nil && !s.servesCommand(&s.command) {
+		*result, s.observer = Result{Kind: ResultMoved}, nil
+		return nil
+	}
 	*result = s.executeCommand(&s.command)
 	s.feed.finishRecord(&s.feed.recorder)
 	return nil

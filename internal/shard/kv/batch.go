@@ -32,7 +32,7 @@ func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) error 
 
 func (s *State) applyElement(element *batchCommand, result *Result, onResult func()) (err error) {
 	switch {
-	case element.isRequest:
+	case element.isRequest && (s.slots == nil || s.servesKey(element.request.owner)):
 		s.applyRequest(&element.request, result)
 	case IsAnnotation(element.encoded):
 		return s.applyAnnotation(element.encoded)

@@ -23,7 +23,7 @@ var errChecksumMismatch = errors.New("a stored key, value, request ID, hold, fee
 // it has read values or results, and must discard them if it fails.
 func (s *State) CheckIntegrity() error {
 	if !s.keys.isIntact() || !s.requests.isIntact() || s.keys.seed != s.requests.seed ||
-		!s.holds.isIntact() || !s.payments.isIntact() || s.holds.seed != s.payments.seed || s.feed.ring.isCorrupt {
+		!s.holds.isIntact() || !s.payments.isIntact() || s.holds.seed != s.payments.seed || s.feed.ring.isCorrupt || s.slots != nil && s.slots.isCorrupt {
 		return errChecksumMismatch
 	}
 	return nil

@@ -17,7 +17,10 @@ func (s *State) ApplyFeedRecord(record *FeedRecord, includesKey func(key []byte)
 		s.sweepExpired(sweepBudgetPerKey * len(effects))
 		for index := range effects {
 			if effect := &effects[index]; includesKey == nil || includesKey(effect.Key) {
-				s.applyEffect(effect, effect.computeExpiry(record.LogTime))
+				if effect.Kind.IsKeyEffect() {
+					s.changes.recordChange(effect.Key)
+				}
+				s.storeEffect(effect, effect.computeExpiry(record.LogTime))
 			}
 		}
 	}
@@ -35,9 +38,8 @@ func (s *State) ReplayFeedRecord(record *FeedRecord) error {
 	return nil
 }
 
-func (s *State) applyEffect(effect *FeedEffect, expiry raft.LogTime) {
+func (s *State) storeEffect(effect *FeedEffect, expiry raft.LogTime) {
 	if effect.Kind.IsKeyEffect() {
-		s.changes.recordChange(effect.Key)
 		switch lookup := s.keys.findKey(effect.Key); {
 		case effect.Kind == EffectPutKey && !effect.KeepsValue:
 			s.keys.putRecord(&lookup, effect.Key, effect.getContents(expiry))

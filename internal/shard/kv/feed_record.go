@@ -225,12 +225,7 @@ func (r *FeedRecord) readEffect(reader *wire.Reader, flags byte, change *FeedCha
 
 func (e *FeedEffect) readKeyState(reader *wire.Reader, flags byte) {
 	if e.KeepsValue = flags&effectKeepsValue != 0; e.Kind == EffectPutKey && !e.KeepsValue {
-		descriptor := readByte(reader)
-		if e.valueType = valueType(descriptor / attributeSizeLimit); e.valueType >= valueTypeLimit {
-			reader.Fail("value type %d is unknown", e.valueType)
-		}
-		e.attributes = reader.ReadFixed(int(descriptor % attributeSizeLimit))
-		e.Value = reader.ReadFixed(int(reader.ReadBounded(MaxValueSize)))
+		e.readContents(reader)
 		e.Balance, e.HasBalance = e.getContents(noExpiry).decodeBalance()
 	}
 	if e.HasPrevious = flags&effectHadBalance != 0; e.HasPrevious {
@@ -240,6 +235,15 @@ func (e *FeedEffect) readKeyState(reader *wire.Reader, flags byte) {
 		e.Previous.Held -= reader.ReadInt()
 		e.Previous.Limit -= reader.ReadInt()
 	}
+}
+
+func (e *FeedEffect) readContents(reader *wire.Reader) {
+	descriptor := readByte(reader)
+	if e.valueType = valueType(descriptor / attributeSizeLimit); e.valueType >= valueTypeLimit {
+		reader.Fail("value type %d is unknown", e.valueType)
+	}
+	e.attributes = reader.ReadFixed(int(descriptor % attributeSizeLimit))
+	e.Value = reader.ReadFixed(int(reader.ReadBounded(MaxValueSize)))
 }
 
 func (e *FeedEffect) getContents(expiry raft.LogTime) *keyContents {

@@ -3,6 +3,7 @@ package kv
 import (
 	"math"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -59,6 +60,7 @@ func (s *State) VisitDueHolds(now raft.LogTime, visit func(key, holdID []byte)) 
 	t := &s.holds
 	return t.visitDueRecords(now, func(node *keyRecord) {
 		owner, isValid := getOwner(node.key)
+		isValid = isValid && (s.servesKey(owner) || defect.Move == defect.HoldExpiryIgnoresOwnership)
 		for _, entry := range t.readEntries(node) {
 			if isValid && entry.deadline <= now {
 				visit(owner, entry.id.unpackID(&t.uuidText))

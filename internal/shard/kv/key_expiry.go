@@ -18,7 +18,7 @@ func (s *State) executeExpireKeys(command *Command) Result {
 		if index%prefetchBatchSize == 0 {
 			s.keys.prefetchKeys(command.Keys[index:min(index+prefetchBatchSize, len(command.Keys))])
 		}
-		if lookup := s.keys.findKey(key); s.reportExpiry(&lookup) {
+		if lookup := s.keys.findKey(key); s.servesKey(key) && s.reportExpiry(&lookup) {
 			s.keys.removeRecord(&lookup)
 			s.copiedSize += len(lookup.record.value)
 			removedCount++
@@ -42,7 +42,7 @@ func (s *State) IsVisitingExpiredKeys() bool { return s.keys.deadlines.isInPass(
 // VisitExpiredKeys is VisitDueHolds for the keys that await OpExpireKeys.
 func (s *State) VisitExpiredKeys(visit func(key []byte, valueSize int)) (hasMore bool) {
 	return s.keys.visitDueRecords(s.GetTime(), func(record *keyRecord) {
-		if !record.isExpired(s.keys.getSweepTime()) {
+		if !record.isExpired(s.keys.getSweepTime()) && s.servesKey(record.key) {
 			visit(record.key, len(record.value))
 		}
 	})

@@ -18,7 +18,7 @@ type PendingKeys struct {
 	lastIndexes map[uint64]raft.Index
 	// writes lists the updates of lastIndexes in the order of the log.
 	writes fifo.Queue[pendingWrite]
-	// invalidIndex is the last entry that is damaged or could not be decoded.
+	// invalidIndex is the last entry that may affect any key: it is damaged, could not be decoded, or may end the ownership of slots.
 	invalidIndex raft.Index
 	// slotWriteIndex is the last entry that may write a whole slot.
 	slotWriteIndex raft.Index
@@ -57,6 +57,9 @@ func (p *PendingKeys) addCommands(entry *raft.Entry) {
 func (p *PendingKeys) addCommand(command *Command, index raft.Index) {
 	if command.Op == OpExpireKeys {
 		return // It changes nothing visible.
+	}
+	if command.mayEndOwnership() {
+		p.invalidIndex = index // The target may already serve later writes.
 	}
 	writesWholeSlot := command.WritesWholeSlot()
 	for _, key := range command.Keys {

@@ -38,6 +38,8 @@ type requestBlock struct {
 	memory region
 	queue  *requestQueue
 	start  mirrored[queueOffset]
+	// removedAtSnapshot is the value of removed at the last BeginSnapshot.
+	removed, removedAtSnapshot *removalSet
 }
 
 // readAt returns the request at target, and its encoding.
@@ -173,7 +175,12 @@ func (t *requestTable) getNextExpiry() raft.LogTime {
 // getLastExpiry returns the latest expiry time of a live request, or 0 if there is none.
 func (t *requestTable) getLastExpiry() (last raft.LogTime) {
 	for _, queue := range t.queues {
-		last = max(last, queue.getLastExpiry())
+		// A replica that has loaded a snapshot lacks the cohorts whose requests were all removed.
+		for cohorts := queue.live.cohorts; len(cohorts) > 0 && cohorts[len(cohorts)-1].expiry > last; cohorts = cohorts[:len(cohorts)-1] {
+			if newest := &cohorts[len(cohorts)-1]; newest.count > 0 {
+				last = newest.expiry
+			}
+		}
 	}
 	return last
 }
@@ -200,9 +207,10 @@ func (t *requestTable) sweepExpired(count int) {
 		var addresses prefetchList
 		entries := make([]indexEntry, 0, prefetchBatchSize)
 		for ; count > 0 && queue.needsSweep() && len(entries) < prefetchBatchSize; count-- {
-			entry := t.dequeueRequest(queue)
-			entries = append(entries, entry)
-			addresses.addHome(&t.index, entry.getHash())
+			if entry, isIndexed := t.dequeueRequest(queue); isIndexed {
+				entries = append(entries, entry)
+				addresses.addHome(&t.index, entry.getHash())
+			}
 		}
 		addresses.loadAll()
 		for _, entry := range entries {
@@ -213,12 +221,12 @@ func (t *requestTable) sweepExpired(count int) {
 }
 
 // dequeueRequest drops the oldest stored request of queue, and returns the index entry that the caller must remove.
-func (t *requestTable) dequeueRequest(queue *requestQueue) indexEntry {
+func (t *requestTable) dequeueRequest(queue *requestQueue) (entry indexEntry, isIndexed bool) {
 	target := queue.getReference(queue.storedStart)
 	stored, encoded := t.readAt(target)
 	queue.storedStart = queue.storedStart.advanceOffset(len(encoded))
 	t.checksumUsage -= checksumSize
-	return newIndexEntry(t.computeHash(stored.digest), target)
+	return newIndexEntry(t.computeHash(stored.digest), target), !t.blocks[target/requestBlockSize].removed.containsRequest(target)
 }
 
 func (t *requestTable) getMemoryUsage() int64 {

@@ -17,7 +17,7 @@ import (
 func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
 	return decodeChunk(chunk, func(record *Record) error {
 		switch record.Kind {
-		case recordChangeLog, recordScript, recordFeedHeader, recordFeedData, recordExpiredKey:
+		case recordChangeLog, recordScript, recordFeedHeader, recordFeedData, recordExpiredKey, recordSlots:
 			return nil
 		default:
 			return visit(*record)
@@ -74,7 +74,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		record.changes = readChangeLog(reader)
 	case recordFeedHeader:
 		record.feedHeader = readFeedHeader(reader)
-	case recordFeedData, recordScript:
+	case recordFeedData, recordScript, recordSlots:
 		record.Value = reader.ReadBytes()
 	default:
 		reader.Fail("snapshot record kind %d is unknown", record.Kind)
@@ -109,6 +109,8 @@ func (s *State) restoreRecord(record *Record) error {
 		return s.buildIndexes()
 	case recordChangeLog:
 		s.changes = *record.changes
+	case recordSlots:
+		return s.restoreSlots(record.Value)
 	case recordScript:
 		s.scripts.addScript(record.Value)
 	case recordFeedHeader:

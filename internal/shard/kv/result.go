@@ -52,6 +52,8 @@ const (
 	ResultHashTooLarge
 	// ResultConflict means that a key of OpEffects is not as the leader has predicted.
 	ResultConflict
+	// ResultMoved means that the shard does not serve the slot of a key. Any command can return it, and it is never remembered.
+	ResultMoved
 )
 
 // Result is the outcome of one Command.

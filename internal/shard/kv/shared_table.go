@@ -12,7 +12,7 @@ import (
 
 // A shared key table lives in one sparse SharedMemory (journal/shared-memory-reads.md):
 //
-//	header      a grant.Word, a publication and a flag
+//	header      a grant.Word, a publication, a flag, and at its end a slotBitmap
 //	window 0    the directory of the index
 //	window 1    the entries of the index
 //	window 2+c  the cells of size class c
@@ -43,6 +43,8 @@ type publication struct {
 	depth, segmentSize uint64
 	// now is the log time of the table.
 	now raft.LogTime
+	// servedChecksum is that of the slotBitmap in the header, or 0 if the State has no slot table.
+	servedChecksum uint64
 	// pending covers the entries up to CommitIndex, and proposed those from there to DelegatedIndex.
 	pending, proposed entrySummary
 	PublishedState
@@ -85,6 +87,7 @@ type sharedHeader struct {
 	published *publication
 	// suspended is set while the node has no lease. It is only a hint that readers need not wait for the lock.
 	suspended *atomic.Bool
+	served    *slotBitmap
 }
 
 // attachWindows makes the empty table t use memory.
@@ -101,6 +104,7 @@ func (t *keyTable) attachWindows(memory []byte) sharedHeader {
 	return sharedHeader{
 		grant.GetWord(memory, 0), (*publication)(unsafe.Pointer(&memory[grant.WordSize])),
 		(*atomic.Bool)(unsafe.Pointer(&memory[grant.WordSize+unsafe.Sizeof(publication{})])),
+		(*slotBitmap)(unsafe.Pointer(&memory[sharedHeaderSize-unsafe.Sizeof(slotBitmap{})])),
 	}
 }
 
@@ -192,12 +196,18 @@ func (s *State) PublishKeys(state PublishedState, pending, proposed PendingEntri
 		now: t.now.value, PublishedState: state,
 		pending: summarizeEntries(pending, state.AppliedIndex), proposed: summarizeEntries(proposed, state.CommitIndex),
 	}
+	if s.slots != nil {
+		next.servedChecksum = s.slots.servedChecksum
+	}
 	next.checksum = next.computeChecksum()
 	if sharing := t.sharing; sharing != nil && isPublished(sharing.sequence) && *sharing.published == next {
 		return sharing.memory
 	}
 	if t.lockReaders(); t.sharing == nil || !t.fitsWindows() || !t.index.depth.isIntact() || !t.index.segmentSize.isIntact() {
 		return nil
+	}
+	if s.slots != nil && t.sharing.published.servedChecksum != next.servedChecksum {
+		*t.sharing.served = s.slots.served
 	}
 	*t.sharing.published = next
 	if t.sharing.advanceSequence(); t.sharing.suspended.Load() {

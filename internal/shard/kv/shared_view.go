@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
@@ -17,6 +18,9 @@ type TableView struct {
 	adopted         publication
 	adoptedSequence uint64
 	fence           atomic.Uint32
+	// adoptedSlots is a copy of the served slots with adoptedSlotsChecksum, or nil.
+	adoptedSlots         *slotBitmap
+	adoptedSlotsChecksum uint64
 }
 
 // SharedValue is a private copy of the record of a string key, if IsFound.
@@ -71,7 +75,7 @@ const (
 	ViewPending
 	// ViewLocked means that the table was unpublished or changing.
 	ViewLocked
-	// ViewUnsupported means that a key is no string, or that the records are too large or damaged.
+	// ViewUnsupported means that a key is no string or in a slot that is not served, or that the records are too large or damaged.
 	ViewUnsupported
 )
 
@@ -125,6 +129,9 @@ func (v *TableView) copyRecords(keys [][]byte, maxSize int, output *SharedValues
 	v.table.isCorrupt, v.table.index.isCorrupt = !v.table.now.isIntact(), false
 	published := &v.adopted
 	for _, key := range keys {
+		if published.servedChecksum != 0 && !v.servesKey(key) {
+			return ViewUnsupported
+		}
 		lookup := v.table.findKey(key)
 		if published.CommitIndex > published.AppliedIndex && published.pending.mayAffectKey(key, &lookup) {
 			status = ViewPending
@@ -142,6 +149,15 @@ func (v *TableView) copyRecords(keys [][]byte, maxSize int, output *SharedValues
 		output.appendCopy(&lookup.record)
 	}
 	return status
+}
+
+// servesKey also returns false if the header's slots do not belong to the adopted publication.
+func (v *TableView) servesKey(key []byte) bool {
+	if v.adoptedSlotsChecksum != v.adopted.servedChecksum {
+		v.adoptedSlots = new(*v.served)
+		v.adoptedSlotsChecksum = v.adoptedSlots.computeChecksum()
+	}
+	return v.adoptedSlotsChecksum == v.adopted.servedChecksum && v.adoptedSlots.containsSlot(slot.ComputeSlot(key))
 }
 
 // adoptPublication prepares the table for lookups, and reports whether the publication is valid. It may be that of a

@@ -36,7 +36,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 		header:   wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
-	snapshot.header = s.scripts.appendElements(s.changes.appendElement(s.beginFeedSnapshot(snapshot.header)))
+	snapshot.header = s.scripts.appendElements(s.changes.appendElement(s.beginFeedSnapshot(s.slots.appendElement(snapshot.header))))
 	for index, table := range s.listTables() {
 		table.snapshot = &snapshot.tables[index]
 		*table.snapshot = keySnapshot{kind: tableKinds[index], now: table.now.value, sweepTime: table.getSweepTime(), ranges: make([]cellRange, len(table.cells.arrays))}
@@ -207,6 +207,9 @@ func (s *keySnapshot) appendRecords(buffer []byte, table *keyTable) []byte {
 type requestSnapshot struct{ table *requestTable }
 
 func (s requestSnapshot) pinQueues() {
+	for index := range s.table.blocks {
+		s.table.blocks[index].removedAtSnapshot = s.table.blocks[index].removed
+	}
 	for _, queue := range s.table.queues {
 		queue.pinned = requestRange{start: queue.live.start, cohorts: slices.Clone(queue.live.cohorts)}
 	}
@@ -236,9 +239,14 @@ func (s requestSnapshot) appendRecords(buffer []byte) []byte {
 		buffer = wire.AppendUint(append(buffer, byte(RecordRequest)), pinned.cohorts[0].expiry)
 		countOffset, count := len(buffer), uint16(0)
 		buffer = append(buffer, 0, 0)
-		for ; len(buffer) < limit && pinned.start.value < pinned.cohorts[0].end; count++ {
-			_, encoded := s.table.readAt(queue.getReference(pinned.start.value))
-			buffer = append(buffer, encoded...)
+		for len(buffer) < limit && pinned.start.value < pinned.cohorts[0].end {
+			target := queue.getReference(pinned.start.value)
+			_, encoded := s.table.readAt(target)
+			if s.table.blocks[target/requestBlockSize].removedAtSnapshot.containsRequest(target) {
+				limit -= len(encoded)
+			} else {
+				buffer, count = append(buffer, encoded...), count+1
+			}
 			pinned.start.setValue(pinned.start.value.advanceOffset(len(encoded)))
 		}
 		binary.LittleEndian.PutUint16(buffer[countOffset:], count)

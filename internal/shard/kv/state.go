@@ -37,6 +37,8 @@ type State struct {
 	changes  changeLog
 	feed     feed
 	scripts  scriptStore
+	// slots is nil until the shard takes part in a move.
+	slots *slotTable
 	// conflictCount is the number of times that OpEffects has returned Conflict.
 	conflictCount int
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
@@ -148,7 +150,7 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 	}
 	var record keyRecord
 	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
-		if s.keys.readVerifiedRecord(cell, &record); !record.isExpired(s.keys.now.value) {
+		if s.keys.readVerifiedRecord(cell, &record); !record.isExpired(s.keys.now.value) && s.servesKey(record.key) {
 			visit(record.key)
 		}
 	})
@@ -172,9 +174,9 @@ func (s *State) GetMemoryUsage() int64 {
 }
 
 // GetDataSize is GetMemoryUsage without the checksums. Limits on a shard's size apply to it, so that data
-// which fitted a limit in a release without checksums still fits.
+// which fitted a limit in a release without checksums still fits. It includes the reservation of an import.
 func (s *State) GetDataSize() int64 {
-	return s.GetMemoryUsage() - s.keys.checksumUsage - s.holds.checksumUsage - s.payments.checksumUsage - s.requests.checksumUsage
+	return s.GetMemoryUsage() + s.slots.getReservedSize() - s.keys.checksumUsage - s.holds.checksumUsage - s.payments.checksumUsage - s.requests.checksumUsage
 }
 
 // GetNextExpiry returns a lower bound of the next key expiry that is later than the current log
@@ -191,10 +193,12 @@ func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
 	return s.requests.getNextExpiry(), s.requests.live.count > 0
 }
 
-// GetHash returns a checksum of the keys, values, request IDs, holds, expiry times and feed, in constant time.
-func (s *State) GetHash() uint64 { return s.GetDataHash() + s.keys.retained.hash + s.feed.getHash() }
+// GetHash returns a checksum of the keys, values, request IDs, holds, expiry times, feed and slots, in constant time.
+func (s *State) GetHash() uint64 {
+	return s.GetDataHash() + s.keys.retained.hash + s.feed.getHash() + s.slots.getHash()
+}
 
-// GetDataHash is GetHash without the feed and the expired keys that it has yet to report.
+// GetDataHash is GetHash without the slots, the feed and the expired keys that it has yet to report.
 func (s *State) GetDataHash() uint64 {
 	return s.keys.live.hash + s.holds.live.hash + s.payments.live.hash + s.requests.live.hash
 }
@@ -204,6 +208,9 @@ func (s *State) GetDataHash() uint64 {
 func (s *State) RunMaintenance() (hasMore bool) {
 	const budget = 128
 	s.sweepExpired(budget)
+	if s.slots != nil && s.raiseDeadlineBounds() {
+		return true
+	}
 	return s.keys.needsSweep() || s.keys.needsRefill() || s.payments.needsSweep() || s.payments.needsRefill() || s.requests.needsSweep()
 }
 

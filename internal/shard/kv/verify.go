@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
 
@@ -21,6 +23,8 @@ func (v *SnapshotVerifier) VerifyChunk(chunk []byte) error {
 		case record.Kind == recordFeedHeader:
 			v.hash += record.feedHeader.computeHash() + record.feedHeader.start.hash
 			v.feedParser.recordCount = record.feedHeader.start.recordCount
+		case record.Kind == recordSlots:
+			v.hash += xxhash.Sum64(record.Value)
 		case record.Kind == recordFeedData:
 			return v.feedParser.parseFrames(record.Value, func(_ []byte, hash uint64) { v.hash += hash })
 		case slices.Contains(tableKinds[:], record.Kind) || record.Kind == recordExpiredKey:

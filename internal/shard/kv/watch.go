@@ -18,7 +18,7 @@ type Watch struct{ Key, Revision []byte }
 type revision struct {
 	logStart    raft.Position
 	changeCount uint64
-	// digest is the result of computeDigest. It shows an expiry, which the change log does not record.
+	// digest is the result of computeRevisionDigest. It shows an expiry or a move, which the change log does not record.
 	digest uint64
 }
 
@@ -36,7 +36,7 @@ func (t *keyTable) computeDigest(key []byte) uint64 {
 func (s *State) AppendRevision(buffer, key []byte) []byte {
 	log := &s.changes
 	buffer = wire.AppendUint(wire.AppendUint(buffer, log.start.Term), log.start.Index)
-	return wire.AppendUint(wire.AppendUint(buffer, log.changeCount), s.keys.computeDigest(key))
+	return wire.AppendUint(wire.AppendUint(buffer, log.changeCount), s.computeRevisionDigest(key))
 }
 
 func decodeRevision(encoded []byte) (decoded revision, err error) {
@@ -56,7 +56,7 @@ func (s *State) CheckWatches(watches []Watch) bool {
 	for _, watch := range watches {
 		watched, err := decodeRevision(watch.Revision)
 		isInLog := watched.logStart == log.start && watched.changeCount <= log.changeCount || defect.WatchOutlivesTerm
-		if err != nil || !log.isActive() || !isInLog || watched.digest != s.keys.computeDigest(watch.Key) && !defect.WatchIgnoresExpiry {
+		if err != nil || !log.isActive() || !isInLog || watched.digest != s.computeRevisionDigest(watch.Key) && !defect.WatchIgnoresExpiry {
 			return false
 		}
 		fingerprint := computeFingerprint(watch.Key)

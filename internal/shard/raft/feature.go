@@ -41,6 +41,8 @@ const (
 	FeatureVersionAdaptivePromise = FeatureVersionTransactions
 	// FeatureVersionConfiguration means that every member decodes layouts that name a configuration group.
 	FeatureVersionConfiguration = FeatureVersionTransactions
+	// FeatureVersionMoves adds the slot table and the steps that change it.
+	FeatureVersionMoves = FeatureVersionTransactions
 	// PreviousReleaseFeatureVersion is the newest version of the release from which a rolling upgrade is supported.
 	PreviousReleaseFeatureVersion = FeatureVersionConfirmedCommits
 )

@@ -140,6 +140,7 @@ type Replica struct {
 	expirer holdExpirer
 
 	keyExpirer keyExpirer
+	slots      slotProposer
 
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write
@@ -254,7 +255,7 @@ func (r *Replica) Process() time.Duration {
 		r.recordDiskProgress(r.options.ID, now.Raw)
 		r.core.ReportDiskProgress(now)
 	}
-	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.proposeBatch(now), r.proposeTick(now))
+	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	if r.isLoaded {

@@ -9,6 +9,8 @@ type Route struct {
 	Term   raft.Term
 	// IsCutOff is true if there is no leader and this node cannot reach a majority.
 	IsCutOff bool
+	// SlotChangeCount grows when this leader has released or activated slots, or has failed to.
+	SlotChangeCount uint64
 	raft.Outage
 }
 
@@ -23,7 +25,7 @@ func (r *Replica) ListUnreachable() []raft.NodeID { return r.core.ListUnreachabl
 func (r *Replica) ReportDisconnected(peer raft.NodeID) { r.core.ReportDisconnected(peer) }
 
 func (r *Replica) computeRoute() Route {
-	route := Route{Leader: r.core.GetLeader(), Term: r.core.GetTerm(), IsCutOff: r.core.IsCutOff(), Outage: r.core.GetOutage()}
+	route := Route{Leader: r.core.GetLeader(), Term: r.core.GetTerm(), IsCutOff: r.core.IsCutOff(), Outage: r.core.GetOutage(), SlotChangeCount: r.slots.changeCount}
 	if r.core.IsLeader() && !r.core.IsAcceptingWrites() {
 		route.Leader = raft.None
 	}

@@ -13,6 +13,7 @@ import (
 // Replica is the part of *replica.Replica that sessions use.
 type Replica interface {
 	EffectsProposer
+	SlotOwner
 	GetState() *kv.State
 	GetRoute() replica.Route
 	CheckLease() bool

@@ -41,6 +41,7 @@ type proposal struct {
 // harness is the Replica, Host and Connection of one session. It starts as a leader that holds a lease.
 type harness struct {
 	EffectsProposer // nil: the simulator runs programs on real replicas
+	SlotOwner       // nil: the simulator moves slots between real replicas
 
 	t       *testing.T
 	group   Group

@@ -33,6 +33,8 @@ func (s *Session) runHeadReads() bool {
 		return false
 	case s.proposedCount > 0: // The outcome of the next write decides.
 		return defect.ReadWithoutCommit && s.serveReads(s.getReadLimits()) > 0
+	case !s.group.servesSlot(s.group.Replica.GetState(), s.queue.head):
+		return s.holdOrRefuseSlot()
 	}
 	return s.waitOrRedirect()
 }
@@ -93,6 +95,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 		case end.isWrite() || end.sequence > limits.lastSequence || s.followsRefusal(end),
 			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
 			s.HasDeferredReads() && s.findPrecedingWait(end) != nil,
+			!s.group.servesSlot(state, end) && defect.Move != defect.ReadIgnoresOwnership,
 			limits.excludesLeaderReads && !end.acceptsFollower,
 			limits.excludesPending && end.isAffectedByPending(s.group.Replica),
 			limits.defersBulkReads && s.connection.DeferBulkRead(end.measureCost(state)):

@@ -45,6 +45,8 @@ func (s *Session) runHeadWrite() bool {
 		return s.expireHeldWrite()
 	case errors.Is(err, replica.ErrNotLeader):
 		return s.redirectOrHold()
+	case errors.Is(err, errSlotUnavailable):
+		return s.holdOrRefuseSlot()
 	case errors.Is(err, errNoReplySpace):
 		return false
 	case errors.Is(err, replica.ErrThrottled), errors.Is(err, errBlocked):
@@ -86,6 +88,9 @@ func (g *Group) checkMemory(command []byte) error {
 
 func (s *Session) proposeNextWrite() error {
 	g, r := s.group, s.nextWrite
+	if !g.mayWriteSlot(r) {
+		return errSlotUnavailable
+	}
 	if s.isBehindReservation() {
 		return s.blockNextWrite()
 	}
@@ -175,6 +180,9 @@ func (r *Request) CompleteWrite(result *kv.Result, err error) {
 		s.refuseReadsBefore(r)
 	}
 	switch {
+	case err == nil && result.Kind == kv.ResultMoved: // mayWriteSlot prevents this.
+		s.group.Counters.RefusedWrites++
+		s.queue.setReply(r, s.appendRefusal(r.reply[:0], s.group.describeUnservedSlot(r)))
 	case err == nil:
 		s.group.Counters.AppliedWrites++
 		if next := r.next; s.isThrottled || next != nil && next.state != stateProposed {

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// raftShard is a cluster that runs its own faults, workload and checks as a coroutine of a moveWorld. That workload
+// uses the same keys in every shard, so each shard serves all slots that never move.
+type raftShard struct {
+	workload
+	world  *moveWorld
+	resume func() (struct{}, bool)
+	stop   func()
+	// hasFaults is true from startFaults until all faults have ended.
+	hasFaults, isConverging, hasEnded bool
+}
+
+// errStopped unwinds the coroutine of a raftShard.
+var errStopped = &Violation{Check: CheckProcessFailure, Detail: "the run has ended"}
+
+func newRaftShard(w *moveWorld, checker *shardChecker, shared settings) *raftShard {
+	c := newCluster(w.random.Uint64(), shared, w.options.Options)
+	c.moves = checker
+	s := &raftShard{workload: workload{cluster: c}, world: w}
+	s.resume, s.stop = iter.Pull(func(yield func(struct{}) bool) {
+		var endTick func()
+		endTick = func() {
+			if c.scheduleTask(w.tick, endTick); !yield(struct{}{}) {
+				panic(errStopped)
+			}
+		}
+		c.scheduleTask(w.tick, endTick)
+		if violation := c.catchViolation(s.runPhases); violation != nil && violation != errStopped {
+			w.reportViolation(violation.Check, "%v: %s", checker, violation.Detail)
+		}
+	})
+	return s
+}
+
+func (s *raftShard) runPhases() {
+	s.initializeShard()
+	s.runUntil(never, func() bool { return s.hasFaults })
+	newFaultGenerator(s.cluster).injectFaults()
+	s.endFaults()
+	s.hasFaults = false
+	s.runUntil(never, func() bool { return s.isConverging })
+	s.checkConvergence()
+	s.hasEnded = true
+	s.runFor(never)
+}
+
+func (s *raftShard) runTick()       { s.resume() }
+func (s *raftShard) startFaults()   { s.hasFaults = true }
+func (s *raftShard) isFaulty() bool { return s.hasFaults }
+
+func (*raftShard) getEpoch() raft.Epoch { return 0 }
+
+func (s *raftShard) pollConvergence() bool {
+	s.isConverging = true
+	return s.hasEnded
+}
+
+func (s *raftShard) closeShard() {
+	s.stop()
+	s.closeNodes()
+}
+
+func (s *raftShard) pickReplica() *node {
+	if n := drawElement(s.random, s.pickServer(), drawElement(s.random, s.nodes...)); n.isLoaded() && !n.isForeign {
+		return n
+	}
+	return nil
+}
+
+func (s *raftShard) pickState() *kv.State {
+	if n := s.pickReplica(); n != nil {
+		return n.process.replica.GetState()
+	}
+	return nil
+}
+
+func (s *raftShard) proposeStep(step kv.MoveStep, done func(isApplied bool, err error)) {
+	n := s.pickServer()
+	n.postTask(func() {
+		if err := n.process.replica.ProposeMoveStep(step, kv.MaxMemoryUsage, done); err != nil {
+			done(false, err)
+		}
+	})
+}
+
+func (s *raftShard) readSnapshot(done func(chunks [][]byte)) {
+	if n := s.pickReplica(); n != nil {
+		s.pollSnapshot(n.process, n.process.replica.GetStatus().AppliedIndex, done)
+	} else {
+		done(nil)
+	}
+}
+
+func (s *raftShard) pollSnapshot(p *process, minIndex raft.Index, done func(chunks [][]byte)) {
+	p.node.postTask(func() {
+		if p.node.process != p {
+			return
+		}
+		if index := p.replica.RequestSnapshot(minIndex); index >= minIndex {
+			done(p.readSnapshotFile(index))
+		} else {
+			s.scheduleTask(s.world.tick, func() { s.pollSnapshot(p, minIndex, done) })
+		}
+	})
+}
+
+// readSnapshotFile returns nil after a disk fault.
+func (p *process) readSnapshotFile(index raft.Index) (chunks [][]byte) {
+	reader, err := p.store.OpenSnapshot(index)
+	if err != nil {
+		return nil
+	}
+	for err == nil {
+		var chunk []byte
+		if chunk, err = reader.ReadChunk(nil); err == nil {
+			chunks = append(chunks, chunk)
+		}
+	}
+	if reader.Close() != nil || !errors.Is(err, io.EOF) {
+		return nil
+	}
+	return chunks
+}
+
+func (s *raftShard) sendRequests(requests []*slotRequest) {
+	var pipeline []request
+	for _, r := range requests {
+		pipeline = append(pipeline, r)
+	}
+	s.sendPipeline(pipeline, s.world.tick)
+}
+
+// recordMoveCommit passes a committed entry, which n has applied, to the checker of the moving slots. Another shard
+// may act on that entry at once, so no lease may still cover a slot that it has released.
+func (c *cluster) recordMoveCommit(n *node, entry *raft.Entry) {
+	version := raft.PreviousReleaseFeatureVersion
+	if n.process.replica.GetState().IsTrackingChanges() {
+		version = raft.FeatureVersionMoves
+	}
+	wasServing := c.moves.isServing
+	c.moves.applyEntry(entry, version, c.now)
+	for _, other := range c.nodes {
+		if other.isServingInBounds() {
+			c.recordCoveredSlots(other)
+		}
+	}
+	for _, s := range c.moves.world.slots {
+		if !c.moves.isServing[s.index] && wasServing[s.index] && c.moves.coveredIndexes[s.index] >= entry.Index {
+			c.reportViolation(CheckSingleOwner, "a lease has covered slot %d although the committed index %d releases it", s.number, entry.Index)
+		}
+	}
+}
+
+// recordCoveredSlots takes a node that holds a lease.
+func (c *cluster) recordCoveredSlots(n *node) {
+	for _, s := range c.moves.world.slots {
+		if source := n.process.replica; source.ServesSlot(s.number) && !source.IsKeyPending(s.expiringKey) {
+			c.moves.coveredIndexes[s.index] = max(c.moves.coveredIndexes[s.index], source.GetStatus().CommitIndex)
+		}
+	}
+}
+
+// isMoveCommand reports whether the checker of the moving slots is responsible for a command.
+func (c *cluster) isMoveCommand(encoded []byte) bool {
+	return c.moves != nil && (kv.Op(encoded[0]) == kv.OpMoveStep || c.moves.world.writes[string(encoded)] != nil)
+}

@@ -1,0 +1,147 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
+
+// The order of records differs between replicas, so the leader names the ones to purge in the log.
+
+// purgeScan is a pass over all records. It visits the cells of each size class from the last to the first, so no removal hides a record from it.
+type purgeScan struct {
+	// purgeNumber is that of the slot table when the pass began, or 0 between passes.
+	purgeNumber uint64
+	hasFound    bool
+	// valueSize sums up the values of the records in the present step, which their removal verifies.
+	valueSize int
+	// cells and requests hold what the pass has yet to visit.
+	cells    []cellCursor
+	requests []queueCursor
+}
+
+type cellCursor struct{ tableIndex, class, cellCount int }
+
+type queueCursor struct {
+	queue       *requestQueue
+	offset, end queueOffset
+}
+
+// NeedsPurge reports whether some slot is in SlotPurging.
+func (s *State) NeedsPurge() bool {
+	return s.slots != nil && s.slots.needsPurge
+}
+
+// ExtendPurgeStep continues a pass for some tens of microseconds, and adds the records that it finds to step, which must be
+// zero at first. It returns true if step is ready to be proposed, which is before its cost far exceeds maxSize. A pass that has
+// found nothing yields StepEndPurge, so a step that is lost only costs another pass. It requires NeedsPurge.
+func (s *State) ExtendPurgeStep(step *MoveStep, maxSize int) (isReady bool) {
+	const visitCount = 512
+	t, scan := s.slots, &s.slots.purge
+	if scan.purgeNumber != t.PurgeNumber {
+		s.beginPurgeScan()
+	}
+	step.Kind, step.Epoch = StepPurge, t.Epoch
+	if len(step.Data) == 0 {
+		scan.valueSize = 0
+	}
+	for remaining := visitCount; remaining > 0 && !isReady; remaining-- {
+		if len(scan.cells)+len(scan.requests) == 0 {
+			if !scan.hasFound {
+				*step = MoveStep{Kind: StepEndPurge, Epoch: t.Epoch, Number: scan.purgeNumber}
+			}
+			scan.purgeNumber = 0
+			return !scan.hasFound || len(step.Data) > 0
+		}
+		if kind, name, valueSize := s.visitNextRecord(); s.isPurged(kind, name) {
+			step.Data, scan.hasFound = wire.AppendBytes(append(step.Data, byte(kind)), name), true
+			scan.valueSize += valueSize
+			isReady = len(step.Data)+ComputeCopyCost(scan.valueSize) >= maxSize
+		}
+	}
+	return isReady
+}
+
+func (s *State) beginPurgeScan() {
+	scan := &s.slots.purge
+	*scan = purgeScan{purgeNumber: s.slots.PurgeNumber}
+	for tableIndex, table := range s.listTables() {
+		for class := range table.cells.arrays {
+			scan.cells = append(scan.cells, cellCursor{tableIndex, class, table.cells.arrays[class].cellCount})
+		}
+	}
+	for _, queue := range s.requests.queues {
+		scan.requests = append(scan.requests, queueCursor{queue: queue, end: queue.end.value})
+	}
+}
+
+// visitNextRecord returns the key of a cell, or the paymentKey of a request. It returns the kind 0 if it has only moved the cursor.
+func (s *State) visitNextRecord() (kind RecordKind, name []byte, valueSize int) {
+	scan := &s.slots.purge
+	if len(scan.cells) > 0 {
+		cursor := &scan.cells[0]
+		table := s.listTables()[cursor.tableIndex]
+		if cursor.cellCount = min(cursor.cellCount, table.cells.arrays[cursor.class].cellCount) - 1; cursor.cellCount < 0 {
+			scan.cells = scan.cells[1:]
+			return 0, nil, 0
+		}
+		var record keyRecord
+		table.readVerifiedRecord(newCellReference(cursor.class, cursor.cellCount), &record)
+		return tableKinds[cursor.tableIndex], record.key, len(record.value)
+	}
+	cursor := &scan.requests[0]
+	if cursor.offset = max(cursor.offset, cursor.queue.live.start.value); cursor.offset >= cursor.end {
+		scan.requests = scan.requests[1:]
+		return 0, nil, 0
+	}
+	target := cursor.queue.getReference(cursor.offset)
+	stored, encoded := s.requests.readAt(target)
+	if cursor.offset = cursor.offset.advanceOffset(len(encoded)); s.requests.blocks[target/requestBlockSize].removed.containsRequest(target) {
+		return 0, nil, 0
+	}
+	s.encoding = binary.LittleEndian.AppendUint16(append(s.encoding[:0], stored.digest[:]...), stored.slot)
+	return RecordRequest, s.encoding, 0
+}
+
+// isPurged reports whether a result of visitNextRecord is well-formed and in SlotPurging.
+func (s *State) isPurged(kind RecordKind, name []byte) bool {
+	number := slot.Count
+	switch owner, hasOwner := getOwner(name); {
+	case kind == RecordKey:
+		number = slot.ComputeSlot(name)
+	case kind == RecordHolds && hasOwner:
+		number = slot.ComputeSlot(owner)
+	case (kind == RecordPayment || kind == RecordRequest) && len(name) == len(paymentKey{}):
+		number = paymentKey(name).getSlot()
+	}
+	return number < slot.Count && !s.slots.servesSlot(number) && s.slots.GetRun(number).State == SlotPurging
+}
+
+func (s *State) purgeRecords(data []byte) (isValid bool) {
+	reader := wire.NewReader(data)
+	for reader.Len() > 0 {
+		kind, name := RecordKind(readByte(&reader)), reader.ReadBytes()
+		if reader.Err() != nil || !s.isPurged(kind, name) {
+			continue
+		}
+		if kind == RecordRequest {
+			s.requests.removeRequest(requestDigest(name))
+		} else if lookup := s.getTable(kind).findKey(name); lookup.isStored {
+			if kind == RecordHolds {
+				s.holds.holdCount -= len(s.holds.readEntries(&lookup.record))
+			}
+			s.copiedSize += len(lookup.record.value)
+			s.getTable(kind).removeRecord(&lookup)
+		}
+	}
+	return reader.Err() == nil
+}
+
+func (t *slotTable) endPurge(purgeNumber uint64) (isApplied bool) {
+	if purgeNumber != t.PurgeNumber {
+		return false
+	}
+	t.setSlots(t.ListSlots(SlotPurging), SlotAbsent, 0)
+	return true
+}

@@ -1,0 +1,42 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// SlotOwner is the part of a Replica that is used only if its state has a slot table.
+type SlotOwner interface {
+	ServesSlot(number int) bool
+	IsSlotChanging(number int) bool
+}
+
+var errSlotUnavailable = errors.New("the slot is not served, or is being released")
+
+// servesSlot reports whether state, that of the replica, may answer r.
+func (g *Group) servesSlot(state *kv.State, r *Request) bool {
+	return !state.HasSlotTable() || r.command.IsKeyless || g.Replica.ServesSlot(r.slot)
+}
+
+// mayWriteSlot reports whether a write that is proposed now will find its slot served.
+func (g *Group) mayWriteSlot(r *Request) bool {
+	return !g.Replica.GetState().HasSlotTable() || g.Replica.ServesSlot(r.slot) && (!g.Replica.IsSlotChanging(r.slot) || defect.Move == defect.WriteBehindRelease)
+}
+
+// holdOrRefuseSlot handles a head request whose slot is unavailable, and reports whether it was answered.
+func (s *Session) holdOrRefuseSlot() bool {
+	g, r := s.group, s.queue.head
+	if g.Replica.IsSlotChanging(r.slot) && s.getHeldTime(r, g.Host.Now()) < g.RequestTimeout {
+		s.holdHead(false)
+		return false
+	}
+	s.refuseHead(g.describeUnservedSlot(r))
+	return true
+}
+
+func (g *Group) describeUnservedSlot(r *Request) string {
+	return fmt.Sprintf("TRYAGAIN shard %d does not serve slot %d", g.Shard, r.slot)
+}
