@@ -57,6 +57,10 @@ Each entry records one decision: the problem, the options with their measurement
 ## State machine and commands
 
 - [The key table](key-table.md)
+- [The change feed](change-feed.md)
+- [Hashes, and further string commands](hashes.md)
+- [Scripts](scripts.md)
+- [Slot moves](slot-moves.md)
 - [The key table against Pebble](table-against-pebble.md)
 - [Remembering request IDs](request-ids.md)
 - [Freeing request IDs](request-id-expiry.md)
@@ -99,6 +103,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Speed
 
 - [Roofline](roofline.md)
+- [Read links](read-links.md)
 - [The first run of the main job](first-run.md)
 - [How the event loop waits](event-loop-wait.md)
 - [io_uring against epoll](io-uring.md)
@@ -117,6 +122,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Operations
 
 - [The cluster file lists every node](cluster-file.md)
+- [The configuration group](configuration-group.md)
 - [Where membership lives, and how a change reaches everyone](membership.md)
 - [Supervising up to 1,280 processes](supervisor.md)
 - [Authentication](authentication.md)
