@@ -30,6 +30,22 @@ It runs commands, cancellations, reconcilers on outdated documents, delayed and 
 
 On processes, a command that followed a plan never noticed a recovery, because it asked only the former group. A retired machine that knew no running node of the group did not stop its removed nodes. Both now also ask the shards' nodes.
 
+A wiped machine accepted a removed user of its own `users.toml` for 0.6 s, until its first poll. Supervisors now ask for the document before they start any process.
+Because a plan outlasts its command, it could also remove a healthy voter just after its replacement had died. That step now waits.
+
+## Measurements
+
+These are single runs of `leasekv local --replicas 3` and `leasekv drain m2` on three saturated CPUs, without the machine service. The idle nodes of 128 shards took 0.7 CPUs.
+
+| Seconds | Start, 32 shards | Start, 128 | `drain`, 32 | `drain`, 128 |
+|---|---|---|---|---|
+| 0.3.0 | 2.1 | 12.5 | 1.1 | 27.9 |
+| With the group | 4.3 | 20.6 | 1.7 | 10.6 |
+| Also fewer queries of listen hosts, a cheaper regular expression at the start, and half the rate of leader hints at 128 shards | 3.2 | 17.9 | 1.3 | 12.3 |
+
+A drain is still not linear. Decoding and applying the document is 4% of its profile, and the rest is flat: wake-ups, sends and status requests. Each new leader is still flooded to every node, but the lower rate of hints gained nothing,
+missed the limit of convergence, and was removed. `--parallel 32` gained nothing either. The first start is slower, in part because the adoption queries every node several times. Each node also still parses the whole cluster file, in about 8 ms with 320 nodes.
+
 ## What stays
 
 A cluster that has not been adopted must drain machines during its upgrade, and one whose nodes run under another process manager has no supervisor for the group. Both still need the gossip of all layouts, `members.json`,
