@@ -29,10 +29,17 @@ func (f *copyFlags) registerCopyFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&f.timeout, "timeout", defaultCopyTimeout, "limit of the whole run")
 }
 
+func (f *copyFlags) checkConcurrency() error {
+	if f.concurrency < 1 {
+		return fmt.Errorf("--concurrency %d must be at least 1", f.concurrency)
+	}
+	return nil
+}
+
 // newOptions returns options that print the progress at intervals.
 func (f *copyFlags) newOptions(command *cobra.Command) (backup.Options, error) {
-	if f.concurrency < 1 {
-		return backup.Options{}, fmt.Errorf("--concurrency %d must be at least 1", f.concurrency)
+	if err := f.checkConcurrency(); err != nil {
+		return backup.Options{}, err
 	}
 	client, err := f.loadClient()
 	if err != nil {

@@ -30,6 +30,9 @@ An import does not recreate holds or request IDs: use leasekv backup to keep the
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := flags.checkConcurrency(); err != nil {
+				return err
+			}
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			startTime := time.Now()

@@ -217,6 +217,25 @@ func TestLatestSkipsABaseThatNoSegmentConfirms(t *testing.T) {
 	h.requireRestored(Latest, expected)
 }
 
+func TestRetentionDeletesOldObjectsAndLostBasesAreReplaced(t *testing.T) {
+	h := newHarness(t)
+	for range 6 {
+		h.setValue("a", "1")
+		h.synchronizeArchive(h.now)
+	}
+	require.NoError(t, h.deleteExpired(h.ctx, h.now-3, testShardCount))
+	actual, err := h.CheckObjects(h.ctx)
+	require.NoError(t, err)
+	require.Equal(t, &Report{Source: testSource, BaseCount: 3 * testShardCount, SegmentCount: 3, Restorable: []Interval{{h.now - 4, h.now}}}, actual)
+	numbers, _ := h.listSegments(h.ctx, 1)
+	require.Equal(t, []uint64{3, 4, 5, 6}, numbers)
+
+	h.store.Clear()
+	require.NoError(t, h.writer.forgetMissingBases(h.ctx))
+	h.synchronizeArchive(0)
+	h.requireRestored(Latest, h.getHashes())
+}
+
 func TestLeaderClockErrors(t *testing.T) {
 	h := newHarness(t)
 	h.writeSample()

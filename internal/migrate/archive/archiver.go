@@ -187,7 +187,8 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 
 func (a *Archiver) enforceRetention(ctx context.Context) {
 	for clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
-		if err := a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention), a.writer.slotMap.CountShards()); err != nil && ctx.Err() == nil {
+		err := a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention), a.writer.slotMap.CountShards())
+		if err = errors.Join(err, a.writer.forgetMissingBases(ctx)); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot delete expired objects, and will retry", "error", err)
 		}
 	}

@@ -2,11 +2,27 @@ package archive
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
+
+// forgetMissingBases makes a base due for each shard whose last one has disappeared, as with an unmounted volume.
+func (w *writer) forgetMissingBases(ctx context.Context) error {
+	w.mutex.Lock()
+	expected := maps.Clone(w.lastBases)
+	w.mutex.Unlock()
+	actual, err := w.listBases(ctx)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	maps.DeleteFunc(w.lastBases, func(shard int, id baseID) bool { return id == expected[shard] && !slices.Contains(actual[shard], id) })
+	return nil
+}
 
 // deleteExpired deletes the objects that no restore to oldestTime or later needs. Bases go
 // first, so that an interruption leaves none without its segments.
