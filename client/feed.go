@@ -52,7 +52,7 @@ type FeedBatch struct {
 type FeedEntry struct {
 	// ID is unique in the cluster, and is the cursor after the record.
 	ID string
-	// Data is a JSON object, except from FollowRawFeed.
+	// Data is a JSON object, except from FollowRawShardFeed.
 	Data []byte
 }
 
@@ -76,15 +76,10 @@ func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheck
 // in order and without gaps, and an idle shard yields an empty batch twice a second. It waits for unavailable
 // shards. The iteration ends with an error, such as that of ctx, ErrFeedTrimmed or ErrFeedHistory.
 func (c *Client) FollowFeed(ctx context.Context, checkpoint FeedCheckpoint) iter.Seq2[FeedBatch, error] {
-	return c.followFeed(ctx, maps.Clone(checkpoint), "JSON")
+	return c.followFeed(ctx, maps.Clone(checkpoint))
 }
 
-// FollowRawFeed is FollowFeed with the records in the internal format of leasekv's archives.
-func (c *Client) FollowRawFeed(ctx context.Context, checkpoint FeedCheckpoint) iter.Seq2[FeedBatch, error] {
-	return c.followFeed(ctx, maps.Clone(checkpoint), "RAW")
-}
-
-func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint, format string) iter.Seq2[FeedBatch, error] {
+func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter.Seq2[FeedBatch, error] {
 	return func(yield func(FeedBatch, error) bool) {
 		var readers sync.WaitGroup
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -92,7 +87,7 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint, form
 		defer cancel(nil)
 		batches, isFollowed := make(chan FeedBatch), map[int]bool{}
 		followShard := func(number int) {
-			if reader := (feedReader{client: c, shardNumber: number, format: format}); !isFollowed[number] {
+			if reader := (feedReader{client: c, shardNumber: number, format: "JSON"}); !isFollowed[number] {
 				isFollowed[number] = true
 				readers.Go(func() { cancel(reader.sendBatches(ctx, cmp.Or(checkpoint[number], FeedBeginning), batches)) })
 			}

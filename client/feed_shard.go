@@ -6,7 +6,8 @@ import (
 	"sync"
 )
 
-// FollowRawShardFeed is FollowRawFeed for one shard. From FeedEnd, the first batch has the cursor of the end and no entries.
+// FollowRawShardFeed is FollowFeed for one shard, with the records in the internal format of leasekv's archives.
+// From FeedEnd, the first batch has the cursor of the end and no entries.
 func (c *Client) FollowRawShardFeed(ctx context.Context, shard int, cursor string) iter.Seq2[FeedBatch, error] {
 	return func(yield func(FeedBatch, error) bool) {
 		var sender sync.WaitGroup
