@@ -236,6 +236,19 @@ func TestRetentionDeletesOldObjectsAndLostBasesAreReplaced(t *testing.T) {
 	h.requireRestored(Latest, h.getHashes())
 }
 
+func TestReplayRefusesAChangeOfSlots(t *testing.T) {
+	h := newHarness(t)
+	h.writeSample()
+	cursor := h.states[0].GetFeedEnd()
+	cursor.Number++
+	// This record has zero in every other field.
+	entry := client.FeedEntry{Data: []byte{3: byte(kv.OpSlotsIn), 8: 0}}
+	require.NoError(t, h.writer.addBatch(client.FeedBatch{Cursor: cursor.String(), Entries: []client.FeedEntry{entry}}))
+	h.flushSegment()
+	_, err := h.restoreHashes(Latest)
+	require.ErrorContains(t, err, "slots change")
+}
+
 func TestLeaderClockErrors(t *testing.T) {
 	h := newHarness(t)
 	h.writeSample()

@@ -78,6 +78,9 @@ func (s *Selection) replayShard(ctx context.Context, shardIndex int, state *kv.S
 			logTimeLimit = min(logTimeLimit, record.LogTime)
 			return err
 		}
+		if op := record.Changes[0].Op; op == kv.OpSlotsOut || op == kv.OpSlotsIn || op == kv.OpSlotsReset {
+			return fmt.Errorf("the shard's slots change at record %v, and this release cannot replay that", record.ID)
+		}
 		if lastTime = min(max(Time(record.WallTime), part.AbsenceTime), part.ReceiveTime); state.IsFeedActive() {
 			return state.ReplayFeedRecord(record)
 		}
