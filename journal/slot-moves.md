@@ -36,7 +36,8 @@ A cohort without requests exists only on replicas that have not loaded a snapsho
 The simulator found no violation of the protocol, which an exhaustive model had already checked. It missed a real bug, which a property test of the state machine found at once: the decoder reuses one record for a group of requests, and the import added the offset to it again for each. The simulator's request IDs last a day, and its offsets are below an hour.
 
 Each of 23 weakened rules is a planted defect. Three only leave slots without an owner; the others give a wrong answer or lose data. With single delayed or repeated steps, 500 seeds did not detect "a shard accepts an ID below its highest": it needs `Open`, the chunks and `Activate` again, in order.
-Replaying a whole run of steps detected it, and the rule about epochs, within five seeds. A read that ignores a pending release took 121 seeds while the check ran only at the commit, and 4 once every lease recorded the index that it covered.
+Replaying a whole run of steps detected it, and the rule about epochs, within five seeds. A read that ignores a pending release took 121 seeds while the check ran only at the commit, so every lease now records the index that it covers.
+At first that was the leader's commit index, and one seed failed wrongly: a leader may still read while it has told nobody of the commit. It is now the commit that a follower has acknowledged.
 
 ## Cost
 

@@ -57,7 +57,7 @@ type shardChecker struct {
 	copies    [movingSlotCount]*slotModel
 	isServing [movingSlotCount]bool
 	cursor    kv.FeedID
-	// coveredIndexes holds the highest commit index at which a lease has covered each slot.
+	// coveredIndexes holds the highest commit that a follower had acknowledged while a lease covered each slot.
 	coveredIndexes [movingSlotCount]raft.Index
 	// now is the true time of the entry being applied.
 	now time.Duration

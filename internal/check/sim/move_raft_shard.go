@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -161,11 +162,13 @@ func (c *cluster) recordMoveCommit(n *node, entry *raft.Entry) {
 	}
 }
 
-// recordCoveredSlots takes a node that holds a lease.
+// recordCoveredSlots takes a node that holds a lease. No node can apply an entry before a follower knows of its commit.
 func (c *cluster) recordCoveredSlots(n *node) {
+	commitAcks := c.confirmation.commitAcks
+	commitAcks[n.id] = 0
 	for _, s := range c.moves.world.slots {
 		if source := n.process.replica; source.ServesSlot(s.number) && !source.IsKeyPending(s.expiringKey) {
-			c.moves.coveredIndexes[s.index] = max(c.moves.coveredIndexes[s.index], source.GetStatus().CommitIndex)
+			c.moves.coveredIndexes[s.index] = max(c.moves.coveredIndexes[s.index], slices.Max(commitAcks[:]))
 		}
 	}
 }
