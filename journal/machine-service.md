@@ -19,7 +19,7 @@ The node takes its entries from the published ring, not from its own copy, so ot
 | Layout | Two files of 16 MiB, filled in turn. The first batch of each *cycle* repeats the records without a checkpoint | A `Store` with segments and snapshots: a reader without a lock races with its manifest, and had to believe damage after three tries |
 | Where a reader stops | Within a boot, at the batch in the log's boot record, so it never sees a write in flight. After a reboot there is no writer, and it reads both files | Asking the service, which may be paused |
 | What closes a grant | A write of another hard state or of entries that it does not cover, and 2 s without entries. An idle or cleanly stopped node therefore depends on no shared log | Every write of the node's own log, as at first: each snapshot and each pause of 200 ms would cost a new segment on the node and a refusal on its leader |
-| Checkpoints | After 64 KiB or 1 s, beside further submissions. The interval keeps the label and the peers' batch reports at most a second older than without a service | Teaching each of those about shared records |
+| Checkpoints | After 64 KiB or 1 s, beside further submissions. The interval keeps the directory's label at most a second older than without a service | Teaching that label about shared records; the shared log has its own |
 | A silent service | After 100 ms the node closes the grant and syncs the write itself. It opens none for 2 s, and until the service signals | Waiting for an acceptance before the first submission: under load, every write would close the grant that the previous one opened |
 | Changed files under a running service | It abandons the log, and its nodes write checkpoints | Renewing stamps, as a node does |
 | Old logs | A log has a file for each node that may name it. A later service removes that once the node reports otherwise, and deletes the log with the last | Reading the nodes' directories |
@@ -123,9 +123,27 @@ It found two bugs before they were committed. A checksum failure inside a submis
 A rejected heartbeat rewound a follower whose route was active, so entries went out with the heartbeat's position. It also found the expected stale reads in 6 of 600 seeds while shared reads still ignored the service's commit.
 One seed in 15,000 found a follower that did not catch up on a narrow link. Routes opened and ended at the same 128 KiB, and each change repeated those entries. They now open at 32 KiB.
 
+## Rollback scenarios under grants
+
+The scenarios of forks, rollbacks and corruption first ran only without the service. With it, and with the shared log rolled back together with the directory, they showed these differences:
+
+| Difference | Cause | Result |
+|---|---|---|
+| A power loss 400 ms after a commit erased it, so a fork could continue | A sleeping follower stored its last commit after up to 0.6 s, not 200 ms | The service adds a record without entries after 150 ms: at most 7 syncs a second on a machine, and no wake-up. Polling by the followers would add about 2,000 wake-ups a second for 64 shards, by calculation |
+| A peer's batch report did not expose a rollback | Reports counted only checkpoints, which added a second | Reports hold the last index under the grant. Reporting each checkpoint at once was tried first. It met the one-second bound under load, but not for a single write |
+| After an immediate power loss, a holder neither saved the write nor knew it to be committed (9 of 301 seeds) | The writes that open the grants were erased too. Their stored commit stopped the fork, so the last write stayed in the log as uncommitted | No defect: `recover` commits the whole log. The check now performs that recovery and requires the value. It also runs with an earlier write and no service |
+| A quorum read waited 100 ms (1 of 80 runs) | An idle grant closed between a round's arrival and its answer, and the leader waited for the route's timeout | The service refuses what a closing grant leaves unanswered |
+| A follower needed two snapshots | [Independent of the service](bugs/outdated-snapshot-transfer.md) | Known issue |
+
+Every random seed now also echoes each node's report to it, across restarts, and requires that an intact node is not taken for a copy. That failed in 27 of 600 seeds for the first version of the new reports, whose index returned to 0 after a failed batch.
+
+Three planted defects have scenarios of their own in `grant_test.go`. A restart that syncs nothing is harmless by itself, because a reader stops at the boot record's last synced batch, so that defect removes both rules.
+Replaying another grant's records fails their checksum, which covers the grant's ID, and so shows as a needless recovery.
+
 ## Limits
 
-- Batch reports count only a node's own batches. A rollback of a whole machine by less than the second between two checkpoints therefore needs the other checks.
+- A sleeping follower reports an isolated write to its peers at its next heartbeat, not at once.
+- A service that stalls within 150 ms of a commit leaves it to its nodes, which store it after up to 0.6 s.
 - After a power loss under load, each node reads both files of the shared log.
 - A node that is removed while it is attached keeps one old log from being deleted. A member that replaces another on the same machine uses its own log until the service restarts.
 - A paused service keeps the address, so nodes do not reach its successor.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/transport"
 	"github.com/bellhaven-pay/leasekv/internal/shard/copycheck"
@@ -10,47 +9,36 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// batchReportInterval is the least time between two reports of new batches.
-const batchReportInterval = time.Second
-
 // batchReporter carries the reports of a copycheck.Detector between the members of the shard.
 type batchReporter struct {
-	node           *node
-	detector       *copycheck.Detector
-	reportedNumber uint64
-	// isReportDelayed is true for batchReportInterval after a report.
-	isReportDelayed bool
-	delayTimer      *eventloop.Timer
+	node       *node
+	detector   *copycheck.Detector
+	delayTimer *eventloop.Timer
 }
 
 // newBatchReporter must precede the load of the store.
 func newBatchReporter(n *node) *batchReporter {
 	r := &batchReporter{node: n, detector: copycheck.NewDetector(n.self.ID, n.store, rand.Uint64())}
-	r.delayTimer = n.loop.NewTimer(func() {
-		r.isReportDelayed = false
-		r.reportNewBatches()
-	})
+	r.delayTimer = n.loop.NewTimer(r.detector.EndInterval)
 	return r
 }
 
 // reportNewBatches runs in every iteration of the loop.
 func (r *batchReporter) reportNewBatches() {
 	n := r.node
-	if r.isReportDelayed || !n.replica.IsLoaded() || n.store.GetSyncedBatch() == r.reportedNumber {
+	if !r.detector.BeginReport(n.replica) {
 		return
 	}
-	r.reportedNumber = n.store.GetSyncedBatch()
 	for id := range n.network.connectionTimes {
 		r.sendReport(id)
 	}
-	r.isReportDelayed = true
-	r.delayTimer.Reset(batchReportInterval)
+	r.delayTimer.Reset(copycheck.ReportInterval)
 }
 
 func (r *batchReporter) sendReport(id raft.NodeID) {
 	n := r.node
 	if peer, found := n.members.view.Load().FindNode(id); found && peer.Shard == n.self.Shard {
-		n.network.sendFrame(id, transport.ChannelBatches, r.detector.EncodeReport(n.replica, id))
+		n.network.sendFrame(id, transport.ChannelBatches, r.detector.EncodeReport(n.replica, id, n.network.transport.GetVersion(id)))
 	}
 }
 

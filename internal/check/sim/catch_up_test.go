@@ -12,8 +12,10 @@ import (
 const testRoundTrip = 50 * time.Millisecond
 
 // runOnLargeShard calls run on three converged nodes whose chunks and segments have realistic sizes.
-func runOnLargeShard(t *testing.T, run func(c *cluster)) {
-	c := newCluster(1, settings{
+func runOnLargeShard(t *testing.T, run func(c *cluster)) { runSeedOnLargeShard(t, 1, run) }
+
+func runSeedOnLargeShard(t *testing.T, seed uint64, run func(c *cluster)) {
+	c := newCluster(seed, settings{
 		NodeCount: 3, PreferredLeader: 1, Timing: raft.NewDefaultTiming(), RequestTimeout: 1500 * time.Millisecond,
 		LinkLatency: 100 * time.Microsecond, DiskLatency: 100 * time.Microsecond,
 		SegmentSize: 1 << 20, SnapshotLogSize: 2 << 20, RetainedLogSize: 64 << 10, SnapshotChunkSize: 64 << 10,

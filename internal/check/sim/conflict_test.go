@@ -20,10 +20,11 @@ func (w *uncheckedWrite) CompleteWrite(_ *kv.Result, err error) { w.isAcknowledg
 
 // Three of five nodes commit writes. One of them reboots on a rolled-back volume, and continues with the other two.
 func TestHoldersOfErasedWritesKeepThem(t *testing.T) {
+	t.Parallel()
 	for _, retainedLogSize := range []int{1, largeRetainedLogSize} {
 		runOnConvergedShard(t, func(s *settings) { s.NodeCount, s.RetainedLogSize = 5, retainedLogSize }, func(d *divergence) {
 			holders, target := []*node{d.leader, d.followers[0]}, d.followers[1]
-			image := target.disk.CaptureImage(dataDirectory)
+			image := target.captureMachineImage()
 			d.partitionSide(d.followers[2:], never)
 			holders[0].isForeign, holders[1].isForeign, target.isForeign = true, true, true
 			for index := range 10 {
@@ -34,7 +35,7 @@ func TestHoldersOfErasedWritesKeepThem(t *testing.T) {
 				require.True(t, d.runUntil(d.scaleTimeout(1), func() bool { return waiter.isAcknowledged }))
 			}
 			target.endProcess(exitPowerLoss, d.scaleTimeout(0.1))
-			target.disk.RollBack(dataDirectory, image)
+			target.rollBackMachine(image)
 			target.isForeign = false
 			d.healLinks()
 			d.partitionSide(holders, never)
@@ -60,6 +61,7 @@ func TestHoldersOfErasedWritesKeepThem(t *testing.T) {
 
 // The third voter recovers from the diverged leader, while the intact follower is connected or paused.
 func TestCopyOfDivergedLeaderDoesNotOutvoteIntactNode(t *testing.T) {
+	t.Parallel()
 	for _, retainedLogSize := range []int{1, largeRetainedLogSize} {
 		runOnConvergedShard(t, func(s *settings) { s.NodeCount, s.RetainedLogSize, s.SnapshotLogSize = 3, retainedLogSize, 1<<30 }, func(d *divergence) {
 			intact, third := d.followers[0], d.followers[1]
@@ -77,6 +79,7 @@ func TestCopyOfDivergedLeaderDoesNotOutvoteIntactNode(t *testing.T) {
 }
 
 func TestConvergenceWaitsForTheEndOfASuspectedRollback(t *testing.T) {
+	t.Parallel()
 	suspicionCount := 0
 	runOnConvergedShard(t, func(s *settings) { s.NodeCount = 3 }, func(d *divergence) {
 		target := d.followers[0]

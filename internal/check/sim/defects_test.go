@@ -23,7 +23,7 @@ var serviceDefects = []*bool{
 	&defect.SharedLeaseKept, &defect.SharedReadIgnoresLock, &defect.SharedReadIgnoresPending,
 	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner, &defect.SharedReadIgnoresMode, &defect.SharedReadIgnoresWindow,
 	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
-	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored,
+	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored, &defect.AnyGrantReplayed,
 	&defect.ClosedGrantAcknowledges, &defect.ServiceCommitUnpublished, &defect.ServiceIgnoresOwner, &defect.ServiceAcksBeforeSync,
 	&defect.ServiceCountsUnsynced, &defect.GrantKeptInNewTerm, &defect.CloseDropsRecords, &defect.QuerySkipsConsumption,
 	&defect.ReadIgnoresServiceCommit, &defect.ServiceAckRenewsLease, &defect.SharedReadIgnoresService, &defect.EarlierReaderRoundCounts,
@@ -45,9 +45,11 @@ func TestEveryDefectIsDetected(t *testing.T) {
 					hasForkScenario = true
 				}
 			}
-			for scenarioName, scenario := range serviceForkScenarios {
+			for scenarioName, scenario := range grantScenarios {
 				if slices.Contains(scenario.defects, name) {
-					require.NotNil(t, scenario.findViolationWith(Options{UsesService: true}), scenarioName)
+					violation := scenario.findViolationWith(Options{UsesService: true})
+					require.NotNil(t, violation, scenarioName)
+					t.Log(violation)
 					hasForkScenario = true
 				}
 			}

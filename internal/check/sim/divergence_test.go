@@ -17,21 +17,24 @@ func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*
 }
 
 func runOnConvergedShard(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
-	for seed := range uint64(30) {
-		settings := drawSettings(seed)
-		adjustSettings(&settings)
-		c := newCluster(seed, settings, Options{})
-		violation := c.catchViolation(func() {
-			c.initializeShard()
-			c.checkConvergence()
-			scenario(newDivergence(c))
-		})
-		c.closeNodes()
-		require.Nil(t, violation)
+	for _, options := range serviceModes {
+		for seed := range uint64(30) {
+			settings := drawSettings(seed)
+			adjustSettings(&settings)
+			c := newCluster(seed, settings, options)
+			violation := c.catchViolation(func() {
+				c.initializeShard()
+				c.checkConvergence()
+				scenario(newDivergence(c))
+			})
+			c.closeNodes()
+			require.Nil(t, violation, "UsesService=%t", options.UsesService)
+		}
 	}
 }
 
 func TestDivergedNodeServesNothingAndRebuildsItself(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]func(*divergence){
 		"leader": (*divergence).divergeLeader, "follower": (*divergence).divergeFollower,
 		"elected follower": (*divergence).electDivergedFollower, "bit flip in a value": (*divergence).flipValueBit,
@@ -59,6 +62,7 @@ func (d *divergence) divergeAtNextWrite(target *node) {
 
 // The third voter needs a snapshot, so its hash would only repeat the leader's.
 func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderDiverged := range []bool{false, true} {
 		runDivergence(t, func(s *settings) { s.NodeCount, s.RetainedLogSize, s.SnapshotLogSize = 3, 1, 1<<30 }, func(d *divergence) {
 			target, third := d.followers[0], d.followers[1]
@@ -81,6 +85,7 @@ func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T)
 
 // The writes share an entry, and only the last one uses the corrupt record.
 func TestRepliesBeforeCorruptionInOneEntryAreChecked(t *testing.T) {
+	t.Parallel()
 	runDivergence(t, func(*settings) {}, func(d *divergence) {
 		d.beginCorruption(d.leader)
 		value, _ := d.leader.process.replica.GetState().GetValue([]byte("x"))

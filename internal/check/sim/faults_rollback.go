@@ -13,11 +13,25 @@ import (
 // caught up, the only further faults are those of runHolderCut.
 func (i *faultGenerator) rollBackUnnoticed(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
+	return i.rollBackToImage(target, machineImage{directory: image}, duration)
+}
+
+// rollBackWithSharedLog leaves no disagreement between the directory and the shared log that it names.
+func (i *faultGenerator) rollBackWithSharedLog(target *node, duration time.Duration) bool {
+	if i.runIntoBurst(target); !target.isLoaded() || target.isDamaged || target.isForeign {
+		return false
+	}
+	image := target.captureMachineImage()
+	i.separateFromHolders(target)
+	return i.rollBackToImage(target, image, duration)
+}
+
+func (i *faultGenerator) rollBackToImage(target *node, image machineImage, duration time.Duration) bool {
 	if !i.stopForDamage(target, 0) {
 		return false
 	}
 	target.endProcess(exitPowerLoss, 0)
-	target.disk.RollBack(dataDirectory, image)
+	target.rollBackMachine(image)
 	i.endFaults()
 	spareCount := i.countTolerated() - len(i.listDamaged())
 	for _, n := range drawPermutation(i.random, i.nodes) {

@@ -18,6 +18,7 @@ var serviceFaults = []fault{
 	{"service-replacement", 3, (*faultGenerator).replaceService},
 	{"service-disk-error", 2, (*faultGenerator).failServiceDisk},
 	{"shared-log-damage", 8, (*faultGenerator).damageSharedLog},
+	{"rollback-with-shared-log", 3, (*faultGenerator).rollBackWithSharedLog},
 	{"crash-under-grants", 8, (*faultGenerator).crashUnderGrants},
 	{"service-links-cut", 3, (*faultGenerator).cutServiceLinks},
 	{"only-service-links", 4, (*faultGenerator).cutNodeLinks},

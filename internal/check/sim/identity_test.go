@@ -8,8 +8,10 @@ import (
 
 func TestIdentityFilesStopForeignAndReplacedDirectories(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
-		c := newCluster(seed, drawSettings(seed), Options{})
-		require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(identityScenarios[int(seed)%len(identityScenarios)]) }))
+	for _, options := range serviceModes {
+		for seed := range uint64(60) {
+			c := newCluster(seed, drawSettings(seed), options)
+			require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(identityScenarios[int(seed)%len(identityScenarios)]) }), "UsesService=%t", options.UsesService)
+		}
 	}
 }

@@ -106,22 +106,36 @@ func TestKnownIssueUnmountedMajorityIsSuperseded(t *testing.T) {
 func TestKnownIssueDirectoryOfACloneStopsItsShard(t *testing.T) {
 	t.Parallel()
 	require.Nil(t, forkScenario{nodeCount: 3, run: func(f *fork) {
-		var common []vfs.Image
+		var common []machineImage
 		for _, n := range f.nodes {
-			common = append(common, n.disk.CaptureImage(dataDirectory))
+			common = append(common, n.captureMachineImage())
 		}
 		f.writeErasedKey()
 		f.runFor(time.Second)
-		clone := f.leader.disk.CaptureImage(dataDirectory)
+		clone := f.leader.captureMachineImage()
 		for index, n := range f.nodes {
 			n.endProcess(exitPowerLoss, f.scaleTimeout(0.1))
-			n.disk.RollBack(dataDirectory, common[index])
+			n.rollBackMachine(common[index])
 		}
 		f.runFor(f.scaleTimeout(3))
 		require.NotNil(t, f.findLeader(), "seed %d", f.seed)
 		f.leader.endProcess(exitPowerLoss, time.Millisecond)
-		f.leader.disk.RollBack(dataDirectory, clone)
+		f.leader.rollBackMachine(clone)
 		f.runFor(f.scaleTimeout(3))
 		require.Nil(t, f.findLeader(), "seed %d", f.seed)
 	}}.findViolation())
+}
+
+// journal/bugs/outdated-snapshot-transfer.md
+func TestKnownIssueShortOutageCostsTwoSnapshots(t *testing.T) {
+	t.Parallel()
+	const seedCount = 20
+	snapshotCount := 0
+	for seed := uint64(0); seed < seedCount && snapshotCount < 2; seed++ {
+		runSeedOnLargeShard(t, seed, func(c *cluster) {
+			c.checkCatchUp(catchUpCase{keyCount: 200, valueSize: 16 << 10, linkRate: 2e6, writeRate: 1.8e6, roundTrip: testRoundTrip, outage: 6 * time.Second})
+			snapshotCount = c.paths[getEventPath(raft.EventSnapshotInstalled)]
+		})
+	}
+	require.Equal(t, 2, snapshotCount)
 }

@@ -34,6 +34,7 @@ type node struct {
 	// services holds the running processes of the machine service, oldest first.
 	services      []*serviceProcess
 	offeredGrants map[raft.GrantID]offeredGrant
+	echoedReport  echoedReport
 
 	// process is nil until startTime.
 	process    *process
@@ -291,6 +292,7 @@ func (n *node) runIteration() {
 	}
 	p.wakeTime = n.clock.computeWakeTime(p.replica.Process())
 	c.checkLease(n)
+	n.checkBatchReport()
 	p.runSessions()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)

@@ -23,8 +23,8 @@ type serviceProcess struct {
 	newestGrant   grant.ID
 	awaited       awaitedRound
 	// inputs wait in the process's sockets.
-	inputs []func()
-	isBusy bool
+	inputs                         []func()
+	isBusy, isCommitTimerScheduled bool
 	// write is the batch in flight, which has reached the disk if isWriteSynced.
 	write         *storage.SharedWrite
 	isWriteSynced bool
@@ -163,7 +163,7 @@ func (s *serviceProcess) handleInputs() {
 	s.inputs, s.isBusy = nil, false
 	s.checkReaderRounds()
 	s.service.CollectRecords()
-	s.scheduleStep(s.drawStepLatency(), s.service.FlushOutput)
+	s.scheduleStep(s.drawStepLatency(), s.flushOutput)
 	if s.write != nil || !s.service.HasRecords() {
 		return
 	}
@@ -171,6 +171,18 @@ func (s *serviceProcess) handleInputs() {
 		c := s.node.cluster
 		s.write, s.isWriteSynced = &write, false
 		s.scheduleStep(s.node.getDiskDelay()+c.drawLatency(c.settings.DiskLatency/2), s.writeBatch)
+	}
+}
+
+func (s *serviceProcess) flushOutput() {
+	if s.service.FlushOutput(); s.service.HasUnstoredCommits() && !s.isCommitTimerScheduled {
+		s.isCommitTimerScheduled = true
+		s.scheduleStep(service.CommitRecordDelay, func() {
+			s.postInput(func() {
+				s.isCommitTimerScheduled = false
+				s.service.AddCommitRecords()
+			})
+		})
 	}
 }
 

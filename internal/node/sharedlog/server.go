@@ -37,9 +37,9 @@ type Server struct {
 	executor  *diskio.Executor
 	links     *machinelink.Links
 	ownSignal *os.File
-	// timer runs maintainLog.
-	timer *eventloop.Timer
-	conns map[*servicelink.Conn]bool
+	// timer runs maintainLog, and commitTimer addCommitRecords.
+	timer, commitTimer *eventloop.Timer
+	conns              map[*servicelink.Conn]bool
 
 	// active is nil while there is no log.
 	active         *activeLog
@@ -67,7 +67,7 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.executor.GetWriteDeadline = func() int64 { return math.MaxInt64 }
-	s.timer = loop.NewTimer(s.maintainLog)
+	s.timer, s.commitTimer = loop.NewTimer(s.maintainLog), loop.NewTimer(s.addCommitRecords)
 	return s, nil
 }
 
@@ -155,9 +155,18 @@ func (s *Server) processIteration() time.Duration {
 	}
 	if s.active != nil {
 		s.active.service.FlushOutput()
+		if s.active.service.HasUnstoredCommits() && !s.commitTimer.IsScheduled() {
+			s.commitTimer.Reset(service.CommitRecordDelay)
+		}
 	}
 	s.links.FlushMessages()
 	return sleep
+}
+
+func (s *Server) addCommitRecords() {
+	if s.active != nil {
+		s.active.service.AddCommitRecords()
+	}
 }
 
 // linkReceiver implements machinelink.Receiver.

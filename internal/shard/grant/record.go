@@ -57,6 +57,13 @@ func AppendRecord(buffer []byte, id ID, commit, commitAck raft.Index, encodedEnt
 	return sealFields(append(wire.AppendUint(wire.AppendUint(buffer, commit), commitAck), encodedEntries...), len(buffer), id)
 }
 
+// DecodeCommitAck returns the Record.CommitAck of data, which need not hold entries.
+func (t *Terms) DecodeCommitAck(data []byte) (raft.Index, error) {
+	fields := openFields(data, t.ID)
+	_, commitAck := readIndex(&fields), readIndex(&fields)
+	return commitAck, fields.Err()
+}
+
 // DecodeNextRecord parses data into record, whose Entries it reuses, and verifies that the grant covers it and that it
 // extends lastIndex. The result holds only the entries after lastIndex, and does not alias data.
 func (t *Terms) DecodeNextRecord(data []byte, lastIndex raft.Index, record *Record) error {

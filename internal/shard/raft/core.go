@@ -109,7 +109,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 		log:         newLog(SnapshotMetadata{}, config.Members),
 		restart:     &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}},
 	}
-	c.delegation = delegation{core: c, grant: config.Grant, busyUntil: beginning}
+	c.delegation = delegation{core: c, grant: config.Grant, entryTime: beginning}
 	c.renewNonce()
 	c.promise.until = now.Raw
 	c.contact.leaderlessSince = now.Raw

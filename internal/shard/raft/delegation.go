@@ -22,9 +22,11 @@ type delegation struct {
 	// state and leader are constant while id is.
 	state  HardState
 	leader NodeID
-	// busyUntil is the time by which a shard under load has delivered more entries.
-	busyUntil clock.Instant
-	routing   routing
+	// entryTime is that of the last consumption of entries.
+	entryTime clock.Instant
+	// publishedCommit is the newest that the service of id has published, and therefore stores.
+	publishedCommit Index
+	routing         routing
 }
 
 // keepsGrant reports whether the handler of message neither votes nor adopts a term.
@@ -86,7 +88,7 @@ func (d *delegation) forgetGrant() {
 	if d.id != 0 && d.core.leader != nil {
 		d.endRoutes()
 	}
-	d.id, d.routing = 0, routing{}
+	d.id, d.publishedCommit, d.routing = 0, 0, routing{}
 }
 
 // consumeProgress returns nil without a Grant.
@@ -102,6 +104,7 @@ func (d *delegation) consumeProgress() *GrantProgress {
 	if c.state.Term != d.state.Term || (c.leader != nil) != (d.leader == c.config.ID) {
 		c.failInvariant("the grant of term %d and leader %d was not closed", d.state.Term, d.leader)
 	}
+	d.publishedCommit = progress.Commit
 	d.addSyncedEntries(progress.Entries)
 	if c.leader != nil {
 		d.consumeAcknowledgements(progress)
@@ -127,7 +130,7 @@ func (d *delegation) addSyncedEntries(entries []Entry) {
 	if len(entries) > 0 {
 		synced := entries[len(entries)-1].Index
 		log.stable, log.writing, log.submitted = max(log.stable, synced), max(log.writing, synced), max(log.submitted, synced)
-		d.busyUntil = c.now.Raw.Add(max(commitWriteDelay, c.config.Timing.HeartbeatInterval*5/4))
+		d.entryTime = c.now.Raw
 	}
 }
 

@@ -53,7 +53,7 @@ type route struct {
 
 // recordFollowerGrant takes id from a response that the core has accepted.
 func (d *delegation) recordFollowerGrant(follower *progress, id GrantID) {
-	if route := &follower.route; route.grant != id {
+	if route := &follower.route; route.grant != id && (!defect.RoundIgnoresGeneration || follower.recoveryNonce == 0) {
 		d.endRoute(follower)
 		route.grant, route.retryTime, route.retryDelay = id, beginning, 0
 	}
@@ -169,7 +169,7 @@ func (d *delegation) canRoute(follower *progress) bool {
 	if follower.route.isActive {
 		maxSize = maxRoutedSize
 	}
-	return follower.route.grant != 0 && follower.isCounted() && c.isResponsive(follower) && c.leader.transfer.target == None &&
+	return follower.route.grant != 0 && (follower.isCounted() || defect.FormerVoterCounts) && c.isResponsive(follower) && c.leader.transfer.target == None &&
 		start >= max(c.log.base.Index, c.leader.firstIndex, c.leader.undelegableIndex) && c.log.measureSize(start, c.log.getLastIndex()) <= maxSize
 }
 

@@ -1,5 +1,7 @@
 package raft
 
+import "github.com/bellhaven-pay/leasekv/internal/shard/defect"
+
 // A recovering node may have lost entries, votes and promises, so it does not vote, campaign,
 // release or count in a quorum. Its responses carry a fresh nonce, for which the leader appends
 // an entry. A majority commits that entry without the node. This proves that the leader is
@@ -35,8 +37,10 @@ func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
 		// Two processes have this ID. The later request prevails, or each would restart the other's recovery.
 		return
 	}
-	replacedNonce := follower.recoveryNonce
-	*follower = c.newProgress(follower.id)
+	replacedNonce, replacedGrant := follower.recoveryNonce, follower.route.grant
+	if *follower = c.newProgress(follower.id); defect.RoundIgnoresGeneration {
+		follower.route.grant = replacedGrant
+	}
 	follower.replacedNonce = replacedNonce
 	follower.isRecovering, follower.recoveryNonce = true, request.Nonce
 	follower.minRound = c.leader.round + 1

@@ -36,7 +36,12 @@ func (c *Core) getCommitWriteTime() clock.Instant {
 	if c.isWriting || min(c.getCommitAck(), c.log.lastChangeIndex) <= c.log.storedCommit || defect.IdleCommitUnstored {
 		return clock.Never
 	}
-	return max(c.writeStart.Add(commitWriteDelay), c.delegation.busyUntil)
+	writeTime := max(c.writeStart, c.delegation.entryTime).Add(commitWriteDelay)
+	if c.getCommitAck() <= c.delegation.publishedCommit {
+		// The service stores this commit, so the batch can wait for the entries that the next heartbeat finds.
+		writeTime = max(writeTime, c.delegation.entryTime.Add(c.config.Timing.HeartbeatInterval*5/4))
+	}
+	return writeTime
 }
 
 // recordTruncation adds the entries after index to the next Write.Truncated.

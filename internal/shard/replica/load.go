@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -54,7 +55,7 @@ func (r *Replica) loadState() {
 			}
 			r.finishLoad(state, &contents, &hashes)
 		}
-		if store := r.options.Store; err == nil && store.NamesGrant() {
+		if store := r.options.Store; err == nil && store.NamesGrant() && !defect.ReplayUnsynced {
 			store.ReleaseGrant(finish)
 		} else {
 			finish(err)

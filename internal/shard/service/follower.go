@@ -45,6 +45,13 @@ func (s *Service) refuseAppend(from, to raft.NodeID, message *grant.Message) {
 	s.sendMessage(to, from, &grant.Message{Kind: grant.MessageRefusal, LeaderGrant: message.LeaderGrant, FollowerGrant: message.FollowerGrant, Slot: message.Slot})
 }
 
+// refuseUnanswered spares the leader the timeout of its route if g ends before it has answered an append.
+func (s *Service) refuseUnanswered(g *openGrant) {
+	if state := &g.follower; state.leader != raft.None && (state.isAckDue || g.syncedIndex < g.lastIndex) {
+		s.refuseAppend(state.leader, g.terms.Node, &grant.Message{LeaderGrant: state.leaderGrant, FollowerGrant: g.terms.ID, Slot: state.slot})
+	}
+}
+
 func (s *Service) flushFollower(g *openGrant) (isOpen bool) {
 	state, match := &g.follower, g.syncedIndex
 	if defect.ServiceAcksBeforeSync {

@@ -77,6 +77,7 @@ func (s *Service) addEntries(g *openGrant, encodedEntries []byte) (endIndex raft
 		return 0, err
 	}
 	g.lastIndex, s.added = endIndex, recordQueue{append(s.added.records, queuedRecord{g, endIndex, len(record)}), data}
+	g.storedCommit = min(g.commit, endIndex)
 	s.statistics.RecordCount++
 	if defect.PublishBeforeSync {
 		s.publishRecords(&s.added)
@@ -85,12 +86,12 @@ func (s *Service) addEntries(g *openGrant, encodedEntries []byte) (endIndex raft
 }
 
 // HasRecords reports whether BeginBatch would have anything to sync. A commit may wait for each record.
-func (s *Service) HasRecords() bool { return len(s.added.records) > 0 }
+func (s *Service) HasRecords() bool { return len(s.added.records) > 0 || s.hasCommitRecords }
 
 // BeginBatch returns the write that makes the records so far durable. No other batch may be in flight. Inputs may
 // continue meanwhile. After an error of BeginBatch or FinishBatch, the host must call CloseGrants and nothing else.
 func (s *Service) BeginBatch() (storage.SharedWrite, error) {
-	s.added, s.writing = s.writing, s.added
+	s.added, s.writing, s.hasCommitRecords = s.writing, s.added, false
 	return s.options.Log.BeginBatch()
 }
 
@@ -136,7 +137,7 @@ func (s *Service) publishCommit(g *openGrant, commit raft.Index) bool {
 		return false
 	}
 	if commitAck := min(commit, g.syncedIndex); commitAck > g.commitAck {
-		g.commitAck = commitAck
+		g.commitAck, s.hasUnstoredCommits = commitAck, true
 		if !defect.ServiceCommitUnrecorded {
 			s.options.Log.RecordCommit(g.commitSlot, g.terms.ID, commitAck)
 		}

@@ -116,3 +116,21 @@ func TestUnexpectedAppendsAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestGrantThatClosesBeforeItsAnswerIsRefused(t *testing.T) {
+	const id = 21
+	entries := []raft.Entry{newTestEntry(testStartIndex+1, []byte{1})}
+	for name, message := range map[string]grant.Message{
+		"round":   {FollowerGrant: id, Round: 1},
+		"entries": {FollowerGrant: id, EncodedEntries: raft.AppendChecksums(raft.AppendEntries(nil, entries), entries)},
+	} {
+		m := newTestMachine(t, 1)
+		follower := m.openGrant(id, 0)
+		require.NoError(t, m.service.ReceiveMessage(1, id, grant.AppendMessage(nil, &message)))
+		follower.segment.Close()
+		output := m.exchangeMessages(nil)
+		require.Len(t, output, 1, name)
+		require.NoError(t, grant.DecodeMessage(output[0].data, &message))
+		require.Equal(t, grant.MessageRefusal, message.Kind, name)
+	}
+}

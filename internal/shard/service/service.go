@@ -2,8 +2,8 @@
 // log, replicates them between machines, and counts the acknowledgements. It has no clock, and never truncates or resends:
 // it closes a grant or refuses a message on anything unexpected, and leaves the decision to the nodes (journal/machine-service.md).
 //
-// The host passes in any number of inputs: AcceptGrant, CollectRecords, ReceiveMessage and FinishBatch. It then calls
-// FlushOutput, and BeginBatch whenever it chooses.
+// The host passes in any number of inputs: AcceptGrant, CollectRecords, ReceiveMessage, AddCommitRecords and FinishBatch.
+// It then calls FlushOutput, and BeginBatch whenever it chooses.
 package service
 
 import (
@@ -62,7 +62,9 @@ type Service struct {
 	changed []*openGrant
 	// added holds the records for the next batch, and writing those of the batch in flight.
 	added, writing recordQueue
-	statistics     Statistics
+	// hasCommitRecords is true if the next batch holds a result of AddCommitRecords.
+	hasUnstoredCommits, hasCommitRecords bool
+	statistics                           Statistics
 
 	// The remaining fields only save allocations.
 	submission    raft.Submission
@@ -87,6 +89,8 @@ type openGrant struct {
 	lastIndex, syncedIndex, submittedIndex raft.Index
 	// commit and confirmed may exceed lastIndex. commitAck is the last synced index whose commit was published.
 	commit, confirmed, commitAck raft.Index
+	// storedCommit is the newest Record.CommitAck that was added to the log.
+	storedCommit raft.Index
 
 	isChanged, needsWake, hasEnded bool
 
@@ -151,6 +155,7 @@ func (s *Service) refuseGrant(g *openGrant, cause error) {
 func (s *Service) endGrant(g *openGrant) {
 	if !g.hasEnded {
 		g.hasEnded = true
+		s.refuseUnanswered(g)
 		delete(s.grantsByID, g.terms.ID)
 		s.options.Commits.RemoveCommit(g.terms.ID)
 		EndGrant(g.segment, g.grantor)

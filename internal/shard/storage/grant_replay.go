@@ -21,6 +21,9 @@ func (s *Store) replayGrant(replay *logReplay, contents *Contents) error {
 	defer reader.closeLog()
 	var scan sharedScan
 	err := reader.openLog(cmp.Or(s.options.SharedLogFS, s.options.FS), logPath)
+	if defect.ReplayUnsynced {
+		reader.bootRecord = nil
+	}
 	if err == nil {
 		scan, err = reader.readItems()
 	}
@@ -47,13 +50,25 @@ func (g *grantWriter) replayItems(items []sharedItem, ownBatch uint64) error {
 		if item.checkpointBatch > ownBatch {
 			damage = formatDamage("it names batch %d of the data directory, which ends at batch %d", item.checkpointBatch, ownBatch)
 		}
-		if item.grantID == g.terms.ID && item.lastIndex > g.lastIndex {
-			if err := g.consumeRecord(item.record); err != nil {
+		if item.grantID == g.terms.ID || defect.AnyGrantReplayed {
+			if err := g.replayItem(&item); err != nil {
 				return cmp.Or(damage, formatDamage("%v", err))
 			}
 		}
 	}
 	return damage
+}
+
+// replayItem takes only the commit from an item without new entries.
+func (g *grantWriter) replayItem(item *sharedItem) error {
+	if item.lastIndex > g.lastIndex {
+		return g.consumeRecord(item.record)
+	}
+	commitAck, err := g.terms.DecodeCommitAck(item.record)
+	if err == nil {
+		g.commitAck = max(g.commitAck, commitAck)
+	}
+	return err
 }
 
 // resumeGrant follows resumeLog. ReleaseGrant is about to add a batch, which a suspicion must outlast.

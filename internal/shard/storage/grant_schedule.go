@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -114,6 +115,21 @@ func (s *Store) NamesDetachedLog() bool {
 // ReleaseGrant syncs the replayed entries to the node's own log, and then calls done on the event loop.
 // If NamesGrant is true after LoadContents, the caller must wait for that before it acts on the contents.
 func (s *Store) ReleaseGrant(done func(error)) {
+	if observe := s.grants.onReplayed; observe != nil {
+		observe()
+	}
 	s.grants.onReleased = done
 	s.grants.advanceWrite()
+}
+
+// ObserveReplay makes ReleaseGrant call observe first, while GetSyncedGrantIndex is the end of the replayed entries.
+func (s *Store) ObserveReplay(observe func()) { s.grants.onReplayed = observe }
+
+// GetSyncedGrantIndex returns the last consumed index of the grant that the last synced batch names, or 0 if that names none.
+// It must not be called during LoadContents.
+func (s *Store) GetSyncedGrantIndex() raft.Index {
+	if s.grants.named.id == 0 {
+		return s.grants.finalGrantIndex
+	}
+	return s.grants.lastIndex
 }

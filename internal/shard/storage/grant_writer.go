@@ -29,6 +29,8 @@ type grantWriter struct {
 	// named is in the last synced batch of the own log, and naming in the one in flight.
 	named, naming grantReference
 	isWriting     bool
+	// finalGrantIndex is 0 until a batch fails, and then keeps the result of GetSyncedGrantIndex.
+	finalGrantIndex raft.Index
 	// segment is nil unless the grant with terms is open. terms lasts until the next own batch.
 	segment *grant.Segment
 	terms   grant.Terms
@@ -48,6 +50,8 @@ type grantWriter struct {
 	done    func(error)
 	// onReleased is the argument of ReleaseGrant.
 	onReleased func(error)
+	// onReplayed is the argument of ObserveReplay.
+	onReplayed func()
 
 	buffer []byte
 	record grant.Record
@@ -218,9 +222,12 @@ func (g *grantWriter) drawGrant(write *raft.Write) grantReference {
 
 func (g *grantWriter) finishOwnBatch(err error) {
 	own, isOpening := &g.store.log, g.naming.id != 0 && g.naming.id != g.named.id
-	if g.isWriting, g.named = false, g.naming; err != nil {
+	if g.isWriting = false; err != nil {
 		// No later batch can be written, so none is due.
+		g.finalGrantIndex = g.store.GetSyncedGrantIndex()
 		g.named = grantReference{}
+	} else {
+		g.named = g.naming
 	}
 	if g.terms.ID == 0 {
 		g.lastIndex = own.lastIndex

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// grantScenarios need machine services, and more steps in order than random seeds are likely to draw.
+var grantScenarios = map[string]forkScenario{
+	"only a former voter answers":        {5, (*fork).writeWithFormerVoter, []string{"former-voter-counts"}},
+	"only a replaced directory answers":  {3, (*fork).readWithReplacedDirectory, []string{"round-ignores-generation"}},
+	"power loss directly after a replay": {3, (*fork).cutPowerAfterReplay, []string{"replay-unsynced"}},
+}
+
+func TestGrantScenarios(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range grantScenarios {
+		t.Run(name, func(t *testing.T) { require.Nil(t, scenario.findViolationWith(Options{UsesService: true})) })
+	}
+}
+
+// openRoutes sends writes until the leader has learned the followers' grants from their responses.
+func (f *fork) openRoutes() {
+	for range 4 {
+		f.writeUnreadKey()
+		f.runFor(f.settings.Timing.HeartbeatInterval + f.computeCommitTime())
+	}
+}
+
+func (f *fork) writeWithFormerVoter() {
+	former := f.followers[0]
+	members, _ := f.leader.process.replica.GetMembership()
+	others := slices.DeleteFunc(slices.Clone(members), func(member raft.Member) bool { return member.ID == former.id })
+	f.changeMembers(others)
+	f.changeMembers(append(slices.Clone(others), raft.Member{ID: former.id, IsLearner: true}))
+	f.runFor(f.scaleTimeout(0.5))
+	f.openRoutes()
+	f.partitionSide([]*node{f.leader, former, f.followers[1]}, never)
+	commitIndex := f.leader.process.replica.GetStatus().LastIndex
+	f.writeUnreadKey()
+	f.requireCondition(!f.pollUntil(f.scaleTimeout(0.2), func() bool {
+		return f.followers[1].process.replica.GetStatus().CommitIndex > commitIndex
+	}), "two of four voters commit nothing")
+}
+
+func (f *fork) readWithReplacedDirectory() {
+	f.openRoutes()
+	replaced := f.followers[0]
+	replacement := newFaultGenerator(f.cluster).replaceRunningNode(replaced, f.scaleTimeout(10))
+	replaced.pauseFor(never)
+	f.requireCondition(f.pollUntil(f.scaleTimeout(2), func() bool { return replacement.isLoaded() && replacement.process.isDurableVoter() }), "the replacement recovers")
+	f.openRoutes()
+	replacement.endProcess(exitPowerLoss, never)
+	f.followers[1].endProcess(exitPowerLoss, never)
+	s := f.leader.getService()
+	// A slow disk may have ended the leader's grant.
+	if commit := s.commits.FindCommit(s.newestGrant); commit != nil {
+		round, _ := commit.Rounds.RequestRound()
+		f.runFor(f.scaleTimeout(0.1))
+		f.requireCondition(s.commits.FindCommit(s.newestGrant) != commit || commit.Rounds.GetConfirmedRound() < max(round, 1), "no majority answers the round")
+	}
+}
+
+// cutPowerAfterReplay restarts a follower beside the unsynced write of a killed service.
+func (f *fork) cutPowerAfterReplay() {
+	f.openRoutes()
+	target := f.followers[0]
+	s := target.getService()
+	f.runUntil(f.scaleTimeout(0.5), func() bool { return s.write == nil && !s.isCommitTimerScheduled })
+	f.writeUnreadKey()
+	f.runUntil(f.computeCommitTime(), func() bool { return s.write != nil })
+	f.partitionSide([]*node{target}, never)
+	s.killProcess(f.scaleTimeout(1))
+	restartNode := func(kind exitKind) raft.Index {
+		target.endProcess(kind, 0)
+		f.requireCondition(f.runUntil(f.scaleTimeout(1), target.isLoaded), "the follower loads its data")
+		return target.process.replica.GetStatus().LastIndex
+	}
+	replayedIndex := restartNode(exitKill)
+	f.requireCondition(restartNode(exitPowerLoss) == replayedIndex, "the loaded log survives a power loss")
+}

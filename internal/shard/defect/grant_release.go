@@ -1,0 +1,13 @@
+//go:build !defects
+
+package defect
+
+// Switches of grants. See grant_planted.go for the effect of each.
+const (
+	ServiceCommitUnstored  = false
+	ReportOmitsSharedLog   = false
+	FormerVoterCounts      = false
+	AnyGrantReplayed       = false
+	ReplayUnsynced         = false
+	RoundIgnoresGeneration = false
+)
