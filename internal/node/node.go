@@ -346,6 +346,7 @@ func (n *node) processIteration() time.Duration {
 	}
 	if n.sharedLog != nil && n.replica.IsLoaded() {
 		n.sharedLog.ReportReleasedLogs()
+		n.replica.SetMachineBusy(n.sharedLog.IsMachineBusy())
 	}
 	sleep := min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
 	n.loop.MutePassiveConns(n.replica.GetBatchDelay())

@@ -138,6 +138,11 @@ func (s *Server) writeBatch() {
 	log := s.active
 	log.isWriting = true
 	s.runWithRecentLabel(func() {
+		if s.pacer.updateBusy(time.Now(), log.GetAddedSize()) {
+			for conn := range s.conns {
+				s.sendLoad(conn)
+			}
+		}
 		write, err := log.service.BeginBatch()
 		if err != nil {
 			s.handleFailure(err)

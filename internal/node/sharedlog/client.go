@@ -3,6 +3,7 @@ package sharedlog
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
@@ -25,7 +26,8 @@ type Client struct {
 	ownSignal     *os.File
 	segment       *shm.Segment
 	// attached is nil while no service has offered a log.
-	attached *attachment
+	attached      *attachment
+	isMachineBusy atomic.Bool
 }
 
 type attachment struct {
@@ -66,6 +68,9 @@ func (c *Client) WakeService() { c.attached.serviceSignal.raiseSignal() }
 // AllowsGrants implements storage.Service.
 func (c *Client) AllowsGrants() bool { return !c.IsStopping }
 
+// IsMachineBusy returns the argument of Replica.SetMachineBusy.
+func (c *Client) IsMachineBusy() bool { return c.isMachineBusy.Load() }
+
 // ReportReleasedLogs lets the service delete earlier logs. It runs in each iteration once the replica has loaded.
 func (c *Client) ReportReleasedLogs() {
 	if a := c.attached; a != nil && !a.isReported && !c.store.NamesDetachedLog() {
@@ -101,6 +106,9 @@ type serviceHandler struct {
 }
 
 func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
+	if message.Kind == kindBusy || message.Kind == kindNotBusy {
+		h.client.isMachineBusy.Store(message.Kind == kindBusy)
+	}
 	if message.Kind != kindLog {
 		return nil
 	}
@@ -119,5 +127,6 @@ func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
 }
 
 func (h serviceHandler) HandleClose() {
+	h.client.isMachineBusy.Store(false)
 	h.client.loop.Post(func() { h.client.replaceAttachment(nil, storage.SharedLogReference{}) })
 }

@@ -24,6 +24,9 @@ const (
 	kindGrant
 	// kindOnlyLog repeats the payload of kindLog once the node's directory names no other log.
 	kindOnlyLog
+	// kindBusy and kindNotBusy tell a node the new value of pacer.isBusy.
+	kindBusy
+	kindNotBusy
 )
 
 var referenceFields = wire.TaggedFields[storage.SharedLogReference]{

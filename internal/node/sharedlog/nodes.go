@@ -18,6 +18,7 @@ func (s *Server) ListAcceptors() []servicelink.Acceptor {
 func (s *Server) acceptNode(conn *servicelink.Conn) servicelink.Handler {
 	s.loop.Post(func() {
 		s.conns[conn] = true
+		s.sendLoad(conn)
 		if s.active != nil {
 			s.offerLog(conn)
 		} else if !s.timer.IsScheduled() {
@@ -25,6 +26,15 @@ func (s *Server) acceptNode(conn *servicelink.Conn) servicelink.Handler {
 		}
 	})
 	return nodeHandler{s, conn}
+}
+
+func (s *Server) sendLoad(conn *servicelink.Conn) {
+	kind := kindNotBusy
+	if s.pacer.isBusy {
+		kind = kindBusy
+	}
+	// A failure ends only that connection.
+	_ = conn.SendMessage(servicelink.Message{Kind: kind})
 }
 
 func (s *Server) offerLog(conn *servicelink.Conn) {

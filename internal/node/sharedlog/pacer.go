@@ -12,6 +12,10 @@ const (
 	minPacedGrantCount = 8
 	tickPeriod         = 200 * time.Microsecond
 	syncInterval       = 600 * time.Microsecond
+
+	// A machine becomes busy at minBusyByteRate bytes of records a second, and stays so down to half of that.
+	minBusyByteRate = 10 << 20
+	busyWindow      = 200 * time.Millisecond
 )
 
 // pacer batches by time under load, which saves syncs, system calls and wake-ups. Otherwise it adds no delay.
@@ -20,6 +24,10 @@ type pacer struct {
 	windowStart       time.Time
 	windowRecordCount uint64
 	nextSyncTime      time.Time
+
+	isBusy          bool
+	busyWindowStart time.Time
+	busyWindowSize  int
 }
 
 // selectTickPeriod takes the totals of the service, and returns the argument of SetTickPeriod.
@@ -32,6 +40,16 @@ func (p *pacer) selectTickPeriod(now time.Time, recordCount uint64, grantCount i
 		return tickPeriod
 	}
 	return 0
+}
+
+// updateBusy counts a batch of batchSize bytes, and reports whether isBusy has changed.
+func (p *pacer) updateBusy(now time.Time, batchSize int) bool {
+	elapsed, wasBusy := now.Sub(p.busyWindowStart), p.isBusy
+	if p.busyWindowSize += batchSize; elapsed >= busyWindow {
+		rate := float64(p.busyWindowSize) / elapsed.Seconds()
+		p.isBusy, p.busyWindowStart, p.busyWindowSize = rate >= minBusyByteRate || wasBusy && rate >= minBusyByteRate/2, now, 0
+	}
+	return p.isBusy != wasBusy
 }
 
 // reserveSync returns 0 if a sync may begin now, and otherwise the time until it may.

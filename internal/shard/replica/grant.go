@@ -6,6 +6,12 @@ import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
 // and its wake-up (journal/machine-service.md).
 const maxDelegatedBatchCount = 4
 
+// busyDelegatedBatchCount replaces it on a busy machine, whose leaders would otherwise wait for CPUs (journal/service-process.md).
+const busyDelegatedBatchCount = 1
+
+// SetMachineBusy takes whether the machine service has a high rate of writes.
+func (r *Replica) SetMachineBusy(isBusy bool) { r.isMachineBusy = isBusy }
+
 // replicaGrant does for a submission what historyNetwork does for a message. The service verifies the checksums of the entries.
 type replicaGrant struct {
 	raft.Grant
@@ -26,5 +32,9 @@ func (g replicaGrant) SubmitEntries(submission *raft.Submission) bool {
 
 // isBatchDelegated reports whether the open batch need not wait, because the machine service shares its syncs among all shards.
 func (r *Replica) isBatchDelegated() bool {
-	return r.core.IsCommitDelegated() && r.writes.batches.GetLength() < maxDelegatedBatchCount
+	maxBatchCount := maxDelegatedBatchCount
+	if r.isMachineBusy {
+		maxBatchCount = busyDelegatedBatchCount
+	}
+	return r.core.IsCommitDelegated() && r.writes.batches.GetLength() < maxBatchCount
 }

@@ -162,6 +162,8 @@ type Replica struct {
 	hashes hashComparer
 
 	memoryGuard memoryGuard
+	// isMachineBusy is the argument of SetMachineBusy.
+	isMachineBusy bool
 }
 
 // New starts a replica. If its predecessor crashed as the leader, the first Process releases
