@@ -145,5 +145,3 @@ Replaying another grant's records fails their checksum, which covers the grant's
 - A sleeping follower reports an isolated write to its peers at its next heartbeat, not at once.
 - A service that stalls within 150 ms of a commit leaves it to its nodes, which store it after up to 0.6 s.
 - After a power loss under load, each node reads both files of the shared log.
-- A node that is removed while it is attached keeps one old log from being deleted. A member that replaces another on the same machine uses its own log until the service restarts.
-- A paused service keeps the address, so nodes do not reach its successor.
