@@ -41,6 +41,9 @@ func computeMachineID(name string) raft.NodeID {
 	return max(raft.NodeID(crc32.ChecksumIEEE([]byte(name))), 1)
 }
 
+// CountMachineNodes returns the number of nodes that belong to this machine.
+func (l *Links) CountMachineNodes() int { return len(l.cluster.GetMachineNodes(l.options.MachineName)) }
+
 func (l *Links) findMachineName(id raft.NodeID) string {
 	if machine := l.machines[id]; machine != nil {
 		return machine.name

@@ -16,6 +16,10 @@ const (
 	fileCheckInterval = time.Second
 	// creationRetryDelay follows the failure of a log.
 	creationRetryDelay = 5 * time.Second
+	// A node can have about half of fileSizePerNode without a checkpoint, which each cycle must repeat. The limit
+	// bounds what every node reads after a power loss.
+	fileSizePerNode = 512 << 10
+	maxFileSize     = 2 * storage.DefaultSharedFileSize
 )
 
 // activeLog is a log with its grants. Everything that can wait for the disk runs off the event loop.
@@ -63,7 +67,8 @@ func (s *Server) startLog() {
 	}
 	s.isCreating = true
 	log := &activeLog{members: map[int]member{}}
-	s.executor.Run(func() error { return log.createFiles(s.options.Directory) }, func(err error) {
+	fileSize := min(max(int64(s.links.CountMachineNodes())*fileSizePerNode, storage.DefaultSharedFileSize), maxFileSize)
+	s.executor.Run(func() error { return log.createFiles(s.options.Directory, fileSize) }, func(err error) {
 		if s.isCreating = false; err != nil {
 			s.handleFailure(err)
 			return
@@ -76,13 +81,13 @@ func (s *Server) startLog() {
 	})
 }
 
-func (l *activeLog) createFiles(directory string) (err error) {
+func (l *activeLog) createFiles(directory string, fileSize int64) (err error) {
 	l.earlierLogs = listLogs(directory)
 	for _, path := range l.earlierLogs {
 		removeUnusedLog(path)
 	}
 	id := rand.Uint64() | 1
-	l.SharedLog, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: directory, ID: id, FileSize: storage.DefaultSharedFileSize})
+	l.SharedLog, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: directory, ID: id, FileSize: fileSize})
 	if err != nil {
 		// On a full disk, the nodes need the space.
 		removeUnusedLog(filepath.Join(directory, storage.FormatSharedLogName(id)))
