@@ -47,6 +47,23 @@ It needs 6,000 records a second from eight nodes, so an idle or small cluster ha
 - **Unix sockets from a gateway to its own leaders, and fewer settings of the timerfd,** address 0.55 and 0.13 cores of the leaders' profile. Steal spoiled the runs that should have shown their own gains.
 - **Followers' apply** takes about 3 us for each debit in a flat profile, and was not changed.
 
+### High rates of writes
+
+At 200,000 debits/s, leaders took 7.8 cores for 52,000 entries a second. A leader cannot tell that load from a hot shard at peak, so the service reports when its machine stores over 10 MiB a second, and leaders then keep fewer entries in flight.
+Each cell is one run with 10 million keys: read p99, debit p99, the nodes' cores, and steal, which favours the last row.
+
+| Entries in flight | 200,000 debits/s | Ten times peak |
+|---|---|---|
+| 4, on another machine with 2 million keys | 4.6, 20, 12.1, 0.1 | |
+| 4 | 6.7, 29, 11.5, 2.4 | 89, 74, 10.6, 2.3 |
+| 2 | 3.7, 23, 10.8, 1.1 | 38, 73, 10.3, 0.9 |
+| 1 (chosen) | 1.9, 11, 8.6, 0.1 | 16, 35, 9.0, 0.0 |
+
+Without the change feed, the first row had 3.3, 14 and 11.4. With it, the disk wrote 295 MB/s.
+
+With files of 16 MiB, 270 grants were closed in two minutes of such loads, because the records without a checkpoint exceeded half a file. Machines with 64 nodes now have files of 32 MiB.
+A run with 100 million keys then closed 8 that way, but also had 1,368 timeouts of 100 ms, at unrecorded times that include the loading of the keys.
+
 ## The limit
 
 Cores in a profile of series 1, where 21,000 entries a second held 1.2 debits each:
@@ -65,3 +82,8 @@ A sync takes 0.5 to 0.66 ms at the median and about 3 ms at p99, as the loop see
 That tail, on a median of 2.5 ms, accounts for the debit p99.
 
 Wrong guess: grants would leave reads alone. The hottest key now has an entry almost every millisecond instead of every 16, so its reads often wait for a confirmation and for the leader to wake. That is the likely source of the added 0.4 ms in the read p99.
+
+## Open
+
+- With cluster clients at the nodes, the debit p99 is 14 to 27 ms on a median of 2.5 ms. Early runs had 6 to 7 ms. Suspects: the services' loops wait for a CPU, or a full pipeline mutes connections for up to 20 ms.
+- A real power loss, and a disk limited to 3,000 operations a second, need separate machines and have not been tested.
