@@ -166,14 +166,24 @@ func (s *script) partitionNodes(a arguments) {
 	s.state.rules = append(s.state.rules, messageRule{from: side, to: others, isDropped: true}, messageRule{from: others, to: side, isDropped: true})
 }
 
+func (r messageRule) matchesMessage(message *raft.Message, sender, receiver *node) bool {
+	hasType := r.typeName == "" || r.typeName == message.Type.String() || r.typeName == "Entries" && len(message.Entries) > 0
+	return hasType && slices.Contains(r.from, sender) && slices.Contains(r.to, receiver)
+}
+
+func (s *script) matchesAnyRule(message *raft.Message) bool {
+	return slices.ContainsFunc(s.state.rules, func(rule messageRule) bool {
+		return rule.matchesMessage(message, s.nodes[message.From-1], s.nodes[message.To-1])
+	})
+}
+
 func (s *script) applyRules(message *raft.Message, encoded []byte) (isTaken bool) {
 	if message.Type == raft.MessageAppend {
 		s.state.heartbeatCounts[message.From]++
 	}
 	sender, receiver := s.nodes[message.From-1], s.nodes[message.To-1]
 	for _, rule := range s.state.rules {
-		hasType := rule.typeName == "" || rule.typeName == message.Type.String() || rule.typeName == "Entries" && len(message.Entries) > 0
-		if !hasType || !slices.Contains(rule.from, sender) || !slices.Contains(rule.to, receiver) {
+		if !rule.matchesMessage(message, sender, receiver) {
 			continue
 		}
 		if rule.omitsEntries {

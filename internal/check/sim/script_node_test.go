@@ -50,7 +50,7 @@ var nodeCommands = map[string]func(*script, *node, arguments){
 
 	"stall-disk": func(s *script, n *node, a arguments) { n.stallDiskFor(s.parseDuration(a.positional[0])) },
 	"fail-disk":  (*script).failDisk,
-	"back-up":    func(s *script, n *node, _ arguments) { s.state.images[n] = n.disk.CaptureImage(dataDirectory) },
+	"back-up":    func(s *script, n *node, _ arguments) { s.state.images[n] = n.captureMachineImage() },
 	"damage":     (*script).damageDisk,
 }
 
@@ -243,11 +243,11 @@ func (s *script) damageDisk(n *node, a arguments) {
 	case "wipe":
 		n.disk.Wipe(dataDirectory)
 	case "restore-copy":
-		n.disk.RestoreCopy(dataDirectory, s.state.images[n], vfs.CopyOptions{IsInPlace: a.hasFlag("in-place"), PreservesTimes: true})
+		n.restoreMachineCopy(s.state.images[n], vfs.CopyOptions{IsInPlace: a.hasFlag("in-place"), PreservesTimes: true})
 	case "overwrite":
-		n.disk.RestoreCopy(dataDirectory, s.state.images[n], vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		n.restoreMachineCopy(s.state.images[n], vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
 	case "roll-back":
-		n.disk.RollBack(dataDirectory, s.state.images[n])
+		n.rollBackMachine(s.state.images[n])
 	case "flip-bit":
 		name, offset := s.findRecord(n, a.options["x"])
 		n.disk.FlipBit(dataDirectory, name, 8*offset)
@@ -256,6 +256,13 @@ func (s *script) damageDisk(n *node, a arguments) {
 		n.disk.TruncateFile(dataDirectory, name, offset/vfs.BlockSize*vfs.BlockSize)
 	default:
 		s.t.Fatalf("unknown damage %q", a.positional[0])
+	}
+}
+
+func (n *node) restoreMachineCopy(image machineImage, options vfs.CopyOptions) {
+	n.disk.RestoreCopy(dataDirectory, image.directory, options)
+	for _, log := range image.sharedLogs {
+		n.disk.GetServiceVolume().RestoreCopy(log.path, log.image, options)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -38,11 +39,38 @@ func TestFailureCases(t *testing.T) {
 	}
 }
 
+// scriptsWithoutService gives the reason for which a script runs only without machine services.
+var scriptsWithoutService = map[string]string{
+	"06_different_timeouts.txt":  "it prints the state of followers, which apply later under a grant",
+	"07_read_before_apply.txt":   "it holds and delivers acknowledgements, and those of services can only be dropped",
+	"17_torn_or_corrupt_log.txt": "it expects each write in the node's own log",
+	"18_failed_sync.txt":         "it expects each write in the node's own log",
+	"elections.txt":              "its repetitions take too long",
+}
+
+func TestFailureCasesWithService(t *testing.T) {
+	t.Parallel()
+	// These terms are random, and services draw other random numbers before them.
+	unverifiedTerm := regexp.MustCompile(`term[ =]\d{4,}`)
+	maskTerms := func(text string) string { return unverifiedTerm.ReplaceAllString(text, "unverified term") }
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		if reason, found := scriptsWithoutService[filepath.Base(path)]; found {
+			t.Skip(reason)
+		}
+		s := &script{t: t, maxClockPause: raft.NewDefaultTiming().MaxClockPause, usesService: true}
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			require.Equal(t, maskTerms(data.Expected), maskTerms(s.runDirective(t, data)), data.Pos)
+			return data.Expected
+		})
+	})
+}
+
 // script interprets the commands of one file.
 type script struct {
 	*cluster
 	t             *testing.T
 	maxClockPause time.Duration
+	usesService   bool
 	// iteration is the seed of the next cluster, and the value of $i.
 	iteration int
 	output    strings.Builder
@@ -55,7 +83,7 @@ type scriptState struct {
 	origin       time.Duration
 	rules        []messageRule
 	heldMessages []*event
-	images       map[*node]vfs.Image
+	images       map[*node]machineImage
 	// heartbeatCounts counts the appends that each node has sent.
 	heartbeatCounts                      map[raft.NodeID]int
 	lastServingTime, longestGap          time.Duration
@@ -170,14 +198,14 @@ func (s *script) createCluster(a arguments) {
 		configured.SegmentSize, configured.SnapshotLogSize = 4*vfs.BlockSize, 8*vfs.BlockSize
 		configured.RetainedLogSize, configured.SnapshotChunkSize = 1, 1
 	}
-	var options Options
+	options := Options{UsesService: s.usesService}
 	if *isTracing {
 		options.Trace = os.Stdout
 	}
 	s.cluster = newCluster(uint64(s.iteration), configured, options)
 	s.t.Cleanup(s.closeNodes)
-	s.state = scriptState{images: map[*node]vfs.Image{}, heartbeatCounts: map[raft.NodeID]int{}}
-	s.interceptMessage = s.applyRules
+	s.state = scriptState{images: map[*node]machineImage{}, heartbeatCounts: map[raft.NodeID]int{}}
+	s.interceptMessage, s.dropsServiceMessage = s.applyRules, s.matchesAnyRule
 }
 
 // parseNodes accepts a list such as "n1,n3", "all", "leader" or "previous-leader".

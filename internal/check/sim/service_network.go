@@ -27,7 +27,7 @@ func (s *serviceProcess) Send(from, to raft.NodeID, data []byte) {
 		equivalent.Entries, _ = grant.ViewEntries(message.EncodedEntries, nil)
 	}
 	route := &c.links[from][to]
-	isLost := c.isMessageLost(route, &equivalent)
+	isLost := c.isMessageLost(route, &equivalent) || c.dropsServiceMessage != nil && c.dropsServiceMessage(&equivalent)
 	if c.options.Trace != nil {
 		c.writeTrace("service n%d->n%d %v lost=%t", from, to, &message, isLost)
 	}
