@@ -103,6 +103,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Speed
 
 - [Roofline](roofline.md)
+- [The machine service as a process](service-process.md)
 - [Read links](read-links.md)
 - [The first run of the main job](first-run.md)
 - [How the event loop waits](event-loop-wait.md)
@@ -123,6 +124,7 @@ Each entry records one decision: the problem, the options with their measurement
 
 - [The cluster file lists every node](cluster-file.md)
 - [The configuration group](configuration-group.md)
+- [The archive](archive.md)
 - [Where membership lives, and how a change reaches everyone](membership.md)
 - [Supervising up to 1,280 processes](supervisor.md)
 - [Authentication](authentication.md)
