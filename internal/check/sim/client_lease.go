@@ -21,7 +21,11 @@ type timedConnection struct {
 // isServingInBounds is isServing, unless an unbounded freeze may have prolonged the lease of n. Only the
 // replies of such a node are checked.
 func (n *node) isServingInBounds() bool {
-	return n.isServing() && (!n.cluster.settings.RequiresClientLease || len(n.clock.freezes) == 0) && (!n.timing.IsAdaptive() || !n.hasShortLeaseFrozen())
+	return n.isServing() && n.areFreezesInBounds()
+}
+
+func (n *node) areFreezesInBounds() bool {
+	return (!n.cluster.settings.RequiresClientLease || len(n.clock.freezes) == 0) && (!n.timing.IsAdaptive() || !n.hasShortLeaseFrozen())
 }
 
 func (w *workload) scheduleTimedRead(span time.Duration) {

@@ -175,7 +175,7 @@ func (t *sharedTable) checkRead(read *sharedRead, result *sharedread.Result) {
 		return
 	}
 	// A read without a window relies only on having begun within the client's lease, and an unbounded freeze can hold it beyond that.
-	if c.newestTerm > t.term && !result.IsQuorumRead && (!wasHeld || read.window != 0 || n.isServingInBounds()) {
+	if c.newestTerm > t.term && !result.IsQuorumRead && (!wasHeld || read.window != 0 || n.areFreezesInBounds()) {
 		c.reportViolation(CheckLeaseOverlap, "the service of %v serves under a lease of term %d, but term %d has been won", n, t.term, c.newestTerm)
 	}
 	if !slices.ContainsFunc(c.states[read.startVersion:], func(state modelState) bool { return state[read.keyIndex] == actual }) {
