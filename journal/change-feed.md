@@ -42,3 +42,9 @@ CPU time and read p99 follow the steal time, so the runs cannot resolve a differ
 - The history checker required each final read to equal the ledger after the last record. A `drain` run failed that for the newest group of keys, whose first writes can be in flight when the workers stop. A final read may now precede records that were delivered after it began.
 - At first every write recorded the whole value, so an `EXPIRE` of 15 bytes added 1 MiB to the ring. A pipeline of them ran at 22 a second, mostly in page faults. Such a record now omits the value.
 - The simulator's checker indexed request IDs without their key, and read hashes as strings. Both gave false violations.
+
+## Gaps at the beginning
+
+- A new shard has feature version 0 until its first leader has heard every member, and writes of that time had no record. The leader now holds writes for that, during the first half `request_timeout` of log time, and `init` returns only after the version has risen.
+  Holding without a bound was rejected: one dead member would stop the writes of a shard that 0.1.0 has written.
+- `leasekv feed` kept the cursor `0` in its checkpoint for the first second. After a crash then, it continued at whatever was oldest. It now saves a real position before it prints a shard's first record.

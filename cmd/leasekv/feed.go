@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -81,7 +82,7 @@ func (p *feedPrinter) runFeed(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := p.saveCheckpoint(); err != nil {
+	if err := errors.Join(p.endPartialLine(), p.saveCheckpoint()); err != nil {
 		return err
 	}
 	if err = p.printRecords(ctx, store); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !p.exitsAtEnd {
@@ -112,6 +113,9 @@ func appendFeedLine(lines []byte, shard int, id string, object []byte) []byte {
 }
 
 func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
+	if err := p.resolveOldestCursor(batch); err != nil {
+		return err
+	}
 	var lines []byte
 	for _, entry := range batch.Entries {
 		lines = appendFeedLine(lines, batch.Shard, entry.ID, entry.Data)
@@ -126,6 +130,54 @@ func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
 		return nil
 	}
 	return p.saveCheckpoint()
+}
+
+// resolveOldestCursor saves the position of a shard's first record before that is printed. After a crash, FeedOldest could skip trimmed records.
+func (p *feedPrinter) resolveOldestCursor(batch *client.FeedBatch) error {
+	if p.checkpoint.Cursors[batch.Shard] != client.FeedOldest {
+		return nil
+	}
+	cursor := batch.Cursor
+	if len(batch.Entries) > 0 {
+		first, err := kv.ParseFeedID(batch.Entries[0].ID)
+		if err != nil {
+			return err
+		}
+		cursor = kv.FeedID{History: first.History, Number: first.Number - 1}.String()
+	}
+	p.checkpoint.Cursors[batch.Shard], p.isChanged = cursor, true
+	return p.saveCheckpoint()
+}
+
+// findOutputFile returns nil unless the output is a regular file.
+func (p *feedPrinter) findOutputFile() (file *os.File, size int64) {
+	if file, isFile := p.output.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, info.Size()
+		}
+	}
+	return nil, 0
+}
+
+// endPartialLine keeps the first record out of a line that a crash or a full disk has left incomplete.
+func (p *feedPrinter) endPartialLine() error {
+	file, size := p.findOutputFile()
+	if size == 0 {
+		return nil
+	}
+	// The shell opens the output only for writing, and a service manager can pass one that this user may not open.
+	readable, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer readable.Close()
+	var lastByte [1]byte
+	if _, err = readable.ReadAt(lastByte[:], size-1); err == nil && lastByte[0] != '\n' {
+		_, err = file.WriteString("\n")
+	}
+	return err
 }
 
 func (p *feedPrinter) loadCheckpoint() error {
@@ -151,11 +203,9 @@ func (p *feedPrinter) saveCheckpoint() error {
 		return nil
 	}
 	p.isChanged, p.saveTime = false, time.Now()
-	if file, isFile := p.output.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			if err := file.Sync(); err != nil {
-				return err
-			}
+	if file, _ := p.findOutputFile(); file != nil {
+		if err := file.Sync(); err != nil {
+			return err
 		}
 	}
 	data, err := json.Marshal(p.checkpoint)
