@@ -30,6 +30,7 @@ func (c *shardChecker) checkFeed(deliveries []Operation) {
 			finalReads = append(finalReads, operation)
 		}
 	}
+	undelivered := slices.SortedFunc(slices.Values(writes), func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
 	for index := range deliveries {
 		delivery := &deliveries[index]
 		if first := records[delivery.RecordID]; first != nil {
@@ -40,8 +41,13 @@ func (c *shardChecker) checkFeed(deliveries []Operation) {
 		}
 		records[delivery.RecordID] = delivery.Record
 		c.totals.feedRecords++
-		// A write with an unknown outcome can follow a final read, unless it was delivered before that began.
-		finalReads = slices.DeleteFunc(finalReads, func(read *Operation) bool { return read.Start < delivery.End && book.explainsReply(read) })
+		for len(undelivered) > 0 && book.explainsReply(undelivered[0]) {
+			undelivered = undelivered[1:]
+		}
+		// A record can follow a final read, unless it was delivered, or it or a later one was acknowledged, before that read began.
+		finalReads = slices.DeleteFunc(finalReads, func(read *Operation) bool {
+			return read.Start < delivery.End && (len(undelivered) == 0 || read.Start < undelivered[0].End) && book.explainsReply(read)
+		})
 		c.addRecord(&book, delivery, isSent)
 	}
 	if !c.report.Run.Shards[c.shard].IsFeedComplete {

@@ -76,3 +76,14 @@ func TestUnknownWriteMayFollowTheFinalReadUnlessItWasDeliveredBefore(t *testing.
 		checkFailures(t, s.checkHistory(t, DefaultTimeout), expected)
 	}
 }
+
+func TestEarlierBalanceOfALaggingConsumerExplainsNoFinalRead(t *testing.T) {
+	s, deliveries := newValidSample(), listSampleDeliveries()
+	s.HasFeedConsumer, s.Shards[0].IsFeedComplete = true, true
+	deliveries[99].Record.Effects[0].Balance.Available--
+	deliveries[100].Record.Effects[0].Balance.Available--
+	for _, delivery := range deliveries {
+		s.addOperation(11.5, 11.5, delivery)
+	}
+	checkFailures(t, s.checkHistory(t, DefaultTimeout), failures{P9: Violated})
+}
