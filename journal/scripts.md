@@ -65,6 +65,17 @@ The library's fixes would make `rewrite.go` shorter. `cmsgpack` and `struct` are
 
 A script could return the error `TRYAGAIN` or `THROTTLED`, which a gateway would take for a refusal or a marker on a connection that all its clients share. Such errors get a prefix.
 
+## Uncertain scripts
+
+Any error reply to the refresh timer of redis-semaphore ends its process. Measured with 30 mutexes and ioredis:
+
+| | Crash or pause of the leader | Planned change of leader |
+|---|---|---|
+| Valkey | Survives a restart, because ioredis resends the script | Ends with `READONLY` |
+| A gateway | Ends with `UNCERTAIN` | Survives |
+
+The gateway cannot tell that a script is idempotent, and a resent limiter or acquisition would run twice. To resolve the outcome, the log would need an ID and the reply of each script, for the retry timeout. That was not built.
+
 ## Cost for others
 
 All on three vCPUs of a host with a load average of 50 to 200, alternating the commit before and after each change.

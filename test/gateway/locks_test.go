@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 	lockTTL      = 3 * time.Second
 	limiterLimit = 20
 )
+
+// maxDriftAllowance is the part of lockTTL that a library may give up for the drift of clocks.
+const maxDriftAllowance = 50 * time.Millisecond
 
 // actionFunc runs "consume" of a limiter, or "acquire", "extend" or "release" of a lock. It returns "true", "false" or an error's text.
 type actionFunc = func(worker int, action, key string) string
@@ -113,6 +117,8 @@ type lockHistory struct {
 	admittedCounts []int
 	// holdings are the times during which a worker was entitled to the lock.
 	holdings [][2]time.Time
+	// lostCount counts the extensions that the store has denied before the expiry.
+	lostCount atomic.Int64
 }
 
 func (h *lockHistory) countRounds() int {
@@ -139,9 +145,12 @@ func (h *lockHistory) useLock(run actionFunc, worker int, name string) {
 		return
 	}
 	startTime := time.Now()
-	if run(worker, "extend", name) == "true" {
+	switch outcome := run(worker, "extend", name); {
+	case outcome == "true":
 		expiryTime = startTime.Add(lockTTL)
-	} else if name == "redlock" && startTime.Before(expiryTime) {
+	case outcome == "false" && time.Until(expiryTime) > maxDriftAllowance:
+		h.lostCount.Add(1)
+	case name == "redlock" && startTime.Before(expiryTime):
 		// This library releases the lock itself when an extension fails.
 		expiryTime = startTime.Add(time.Nanosecond)
 	}
@@ -211,6 +220,7 @@ func TestLocksHaveOneHolderAndLimitersKeepTheirLimitWhileLeadersFail(t *testing.
 
 	for name, history := range histories {
 		require.LessOrEqual(t, slices.Max(history.admittedCounts), limiterLimit, name)
+		require.Zero(t, history.lostCount.Load(), "%s has lost a lock before its expiry", name)
 		slices.SortFunc(history.holdings, func(left, right [2]time.Time) int { return left[0].Compare(right[0]) })
 		for index := 1; index < len(history.holdings); index++ {
 			require.False(t, history.holdings[index][0].Before(history.holdings[index-1][1]), "%s has two holders", name)

@@ -24,19 +24,47 @@ const connectFunctions = {
     return { consume: async (key) => (await store.increment(key)).totalHits <= limit };
   },
   async redlock() {
-    const redlock = new (requirePackage(libraryName))([client], { retryCount: 0 });
+    const createRedlock = () => new (requirePackage(libraryName))([client], { retryCount: 0 });
     const isAcquired = (/** @type {Error} */ error) => (error.name === "LockError" ? false : Promise.reject(error));
     return {
-      acquire: async (key, worker) => Boolean((locks[worker] = await redlock.lock(key, lockMilliseconds).catch(isAcquired))),
-      extend: (_, worker) => locks[worker].extend(lockMilliseconds).then(() => true),
+      acquire: async (key, worker) => Boolean((locks[worker] = await createRedlock().lock(key, lockMilliseconds).catch(isAcquired))),
+      extend(_, worker) {
+        // The library throws the same error for a denial as for an error reply, but also emits the latter.
+        let hasErrorReply = false;
+        locks[worker].redlock.on("clientError", () => (hasErrorReply = true));
+        return locks[worker].extend(lockMilliseconds).then(() => true, (/** @type {Error} */ error) => hasErrorReply && Promise.reject(error));
+      },
       release: (_, worker) => locks[worker].unlock().then(() => true),
     };
   },
   async "redis-semaphore"() {
-    const options = { lockTimeout: lockMilliseconds, acquireAttemptsLimit: 1, refreshInterval: 0 };
+    // One late or uncertain refresh lets a mutex expire. Only a loss before that expiry ends this process.
+    const createMutex = (/** @type {string} */ key) => {
+      let renewalTime = performance.now();
+      const onLockLost = (/** @type {Error} */ error) => {
+        if (performance.now() < renewalTime + lockMilliseconds) {
+          throw error;
+        }
+      };
+      const mutex = new (requirePackage(libraryName).Mutex)(client, key, { lockTimeout: lockMilliseconds, acquireAttemptsLimit: 1, onLockLost });
+      const refreshMutex = mutex._refresh.bind(mutex);
+      mutex._refresh = async () => {
+        const startTime = performance.now();
+        const isRenewed = await refreshMutex();
+        renewalTime = isRenewed ? startTime : renewalTime;
+        return isRenewed;
+      };
+      return mutex;
+    };
+    // The library's refresh timer catches no error, so an application needs this handler, as it does for READONLY of Valkey.
+    process.on("unhandledRejection", (error) => {
+      if (!(error instanceof Error && error.message.startsWith("UNCERTAIN"))) {
+        throw error;
+      }
+    });
     return {
-      acquire: (key, worker) => (locks[worker] = new (requirePackage(libraryName).Mutex)(client, key, options)).tryAcquire(),
-      // The library would call this method from a timer, where any error reply is an unhandled rejection.
+      acquire: (key, worker) => (locks[worker] = createMutex(key)).tryAcquire(),
+      // The library calls this method from a timer.
       extend: (_, worker) => locks[worker]._refresh(),
       release: (_, worker) => locks[worker].release().then(() => true),
     };
