@@ -44,6 +44,9 @@ incarnation to a file that has none.`,
 			if err := client.WaitUntilServing(ctx); err != nil {
 				return err
 			}
+			if err := client.WaitForFeatureVersions(ctx); err != nil {
+				return err
+			}
 			// A cluster whose members have changed may have delayed steps, which only leasekv adopt voids.
 			if shardCount > 0 || cluster.SumRevisions() == 0 {
 				if _, err := adoptNewCluster(ctx, client); err != nil && shardCount > 0 {

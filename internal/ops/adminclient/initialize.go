@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
@@ -42,6 +43,20 @@ func (c *Client) InitializeCluster(ctx context.Context) (shardCount int, err err
 		return 0, err
 	}
 	return c.ActivateShards(ctx, statuses)
+}
+
+// WaitForFeatureVersions waits until the leader of each new shard has heard all members and raised the feature version, which starts the feed.
+func (c *Client) WaitForFeatureVersions(ctx context.Context) error {
+	return runConcurrently(c.cluster.ShardCount, func(shard int) error {
+		return RetryUntilSuccess(ctx, func() error {
+			status := c.queryShard(ctx, shard, (*adminapi.NodeStatus).IsServing)
+			leader := status.FindLeaderMember()
+			if leader == nil || leader.Status.Replica.FeatureVersion < min(leader.Status.Replica.SupportedFeatureVersion, raft.FeatureVersionRegistry) {
+				return fmt.Errorf("shard %d has not raised its feature version, which needs all members: %s", shard, status.DescribeProblems())
+			}
+			return nil
+		})
+	})
 }
 
 // WaitForNodes returns the statuses of nodes once each has responded and loaded its data.

@@ -14,6 +14,9 @@ var ErrFeatureVersion = raft.ErrFeatureVersion
 func (r *Replica) GetFeatureVersion() raft.FeatureVersion { return r.core.GetFeatureVersion() }
 
 func (r *Replica) checkCommandVersion(command []byte) error {
+	if r.isAwaitingFeed() {
+		return ErrThrottled
+	}
 	if required, current := kv.GetRequiredVersion(command), r.core.GetFeatureVersion(); required > current {
 		return fmt.Errorf("%w: the command needs feature version %d, and this shard has %d until all of its members run a newer release",
 			ErrFeatureVersion, required, current)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -19,6 +21,13 @@ type UserWriteWaiter interface {
 func (r *Replica) canAnnotate() bool {
 	return r.options.FeedCapacity > 0 &&
 		(r.state.IsFeedActive() || r.core.GetFeatureVersionAt(r.core.GetLastPosition().Index) >= raft.FeatureVersionFeed)
+}
+
+// isAwaitingFeed reports whether the first leader of a shard is about to raise the feature version, so that a write would
+// precede the feed. A silent member holds that version back, so the wait ends within request_timeout.
+func (r *Replica) isAwaitingFeed() bool {
+	return !r.state.IsFeedActive() && r.options.FeedCapacity > 0 && r.core.GetFeatureVersion() == raft.FeatureVersionBase &&
+		time.Duration(r.core.GetLogTime(r.options.Clock.Now())) < r.getMaxLatency()
 }
 
 // annotateCommand precedes the command of waiter in the open batch.
