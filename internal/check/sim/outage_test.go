@@ -25,14 +25,18 @@ var outageCases = map[string]struct {
 
 // runOutages calls check with the substitute on which the survivors agree, after a fault of the leader under writes.
 func runOutages(t *testing.T, check func(t *testing.T, c *cluster, substitute *node)) {
-	const seedCount = 20
+	const seedCount, programSeedCount = 20, 10
 	for name, outage := range outageCases {
-		for seed := range uint64(seedCount) {
-			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+		for run := range uint64(seedCount + programSeedCount) {
+			t.Run(fmt.Sprint(name, "/", run), func(t *testing.T) {
+				seed := run % seedCount
 				settings := drawSettings(seed)
 				settings.Timing, settings.RequestTimeout = raft.NewDefaultTiming(), 1500*time.Millisecond
 				settings.LinkLatency, settings.DiskLatency, settings.RetainedLogSize = 200*time.Microsecond, 2*time.Millisecond, 0
 				c := newCluster(seed, settings, Options{})
+				if run >= seedCount {
+					c.programs = newProgramChecker()
+				}
 				defer c.closeNodes()
 				require.Nil(t, c.catchViolation(func() {
 					c.initializeShard()

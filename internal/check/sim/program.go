@@ -64,6 +64,10 @@ func drawProgramChecker(seed uint64) programChecker {
 	if !newGenerator(seed, stream).drawBool(programProbability) {
 		return programChecker{}
 	}
+	return newProgramChecker()
+}
+
+func newProgramChecker() programChecker {
 	return programChecker{writes: map[string]*write{}, windows: map[string]window{}}
 }
 

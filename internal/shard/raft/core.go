@@ -238,6 +238,9 @@ func (c *Core) ConsumeGrant(now clock.Reading) {
 // ReportConnected resends at once whatever peer may have missed while it had no connection.
 func (c *Core) ReportConnected(peer NodeID) {
 	c.release.resendTime, c.contact.probeTime = 0, 0
+	if peer == c.outage.leader {
+		c.outage.lateAppendDeadline = beginning
+	}
 	c.election.resendRequests()
 	if c.leader != nil {
 		if progress := c.leader.findProgress(peer); progress != nil {

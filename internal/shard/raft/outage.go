@@ -23,6 +23,8 @@ const (
 	roundTripIterationCount = 4
 	// substituteDelay is how long a majority waits for the reports of the other voters, which may rank higher.
 	substituteDelay = 20 * time.Millisecond
+	// lateAppendDelay is how long an append from the machine service may trail the loss of its leader's connection.
+	lateAppendDelay = 20 * time.Millisecond
 )
 
 // The Nonce of a report of silence says whether its sender awaits an answer or gives one.
@@ -57,6 +59,8 @@ type outageDetector struct {
 	leader      NodeID
 	term        Term
 	contactTime clock.Instant
+	// Before lateAppendDeadline, an append of term does not show that leader still runs.
+	lateAppendDeadline clock.Instant
 	// checkTime is when this node, as a leader, last checked for isolation.
 	checkTime clock.Instant
 	// signalCutoff is the time before which the signals of an outage have expired.
@@ -107,7 +111,7 @@ func (c *Core) listFailedFollowers() (failed []NodeID) {
 // ReportDisconnected makes this node suspect its leader at once, if that is peer.
 func (c *Core) ReportDisconnected(peer NodeID) {
 	if peer == c.outage.leader {
-		c.outage.contactTime = beginning
+		c.outage.contactTime, c.outage.lateAppendDeadline = beginning, clock.Never
 	}
 	c.withdrawLeaderReport(peer)
 	delete(c.contact.deliveries, peer)
@@ -164,8 +168,10 @@ func (c *Core) recordLeaderContact(leader NodeID) {
 	state := &c.outage
 	if state.term != c.state.Term {
 		c.peers.clearSignal(signalHearsNoLeader)
+	} else if c.now.Raw < state.lateAppendDeadline {
+		return
 	}
-	state.leader, state.term, state.contactTime = leader, c.state.Term, c.now.Raw
+	state.leader, state.term, state.contactTime, state.lateAppendDeadline = leader, c.state.Term, c.now.Raw, beginning
 }
 
 // handleLeaderState handles a MessageLeaderSilent or a MessageLeaderHeard.
@@ -193,6 +199,8 @@ func (c *Core) advanceOutage() clock.Instant {
 	state, timeout := &c.outage, c.getSilenceTimeout()
 	since := c.now.Raw.Add(-timeout)
 	state.signalCutoff = since
+	// ReportDisconnected has no reading of the clock.
+	state.lateAppendDeadline = min(state.lateAppendDeadline, c.now.Raw.Add(lateAppendDelay))
 	if c.leader != nil {
 		// A leader runs at least once a heartbeat interval. Silence that its own lag explains is no isolation.
 		lag := max(0, c.now.Raw.Sub(state.checkTime)-c.config.Timing.HeartbeatInterval)
