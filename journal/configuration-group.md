@@ -35,7 +35,9 @@ Because a plan outlasts its command, it could also remove a healthy voter just a
 
 ## Measurements
 
-These are single runs of `leasekv local --replicas 3` and `leasekv drain m2` on three saturated CPUs, without the machine service. The idle nodes of 128 shards took 0.7 CPUs.
+With five replicas on 32 vCPUs, in medians of three alternating runs, 0.3.0 started 64 and 256 shards in 1.8 and 7.9 s, and drained a machine in 1.5 and 27.5 s. This release took 2.7 and 10.0 s, and 1.1 and 9.0 s.
+
+The following are single runs of `leasekv local --replicas 3` and `leasekv drain m2` on three saturated CPUs, without the machine service. The idle nodes of 128 shards took 0.7 CPUs.
 
 | Seconds | Start, 32 shards | Start, 128 | `drain`, 32 | `drain`, 128 |
 |---|---|---|---|---|
