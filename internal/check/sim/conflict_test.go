@@ -22,39 +22,42 @@ func (w *uncheckedWrite) CompleteWrite(_ *kv.Result, err error) { w.isAcknowledg
 func TestHoldersOfErasedWritesKeepThem(t *testing.T) {
 	t.Parallel()
 	for _, retainedLogSize := range []int{1, largeRetainedLogSize} {
-		runOnConvergedShard(t, func(s *settings) { s.NodeCount, s.RetainedLogSize = 5, retainedLogSize }, func(d *divergence) {
-			holders, target := []*node{d.leader, d.followers[0]}, d.followers[1]
-			image := target.captureMachineImage()
-			d.partitionSide(d.followers[2:], never)
-			holders[0].isForeign, holders[1].isForeign, target.isForeign = true, true, true
-			for index := range 10 {
-				command, waiter := newSetCommand(fmt.Sprint("erased-", index), []byte("1")), &uncheckedWrite{}
-				d.leader.postTask(func() {
-					require.NoError(t, d.leader.process.replica.ProposeCommand(kv.AppendCommand(nil, &command), waiter))
-				})
-				require.True(t, d.runUntil(d.scaleTimeout(1), func() bool { return waiter.isAcknowledged }))
-			}
-			target.endProcess(exitPowerLoss, d.scaleTimeout(0.1))
-			target.rollBackMachine(image)
-			target.isForeign = false
-			d.healLinks()
-			d.partitionSide(holders, never)
-			d.runFor(d.scaleTimeout(2.5))
-			d.scheduleWrites(drawElement(d.random, 0, 100), d.scaleTimeout(1))
-			d.runFor(d.scaleTimeout(1.5))
-			// The leader may see the hash of a holder before that holder sees the conflict.
-			d.corrupted = holders[0]
-			d.hasForked = true
-			d.healLinks()
-			for range 2 {
-				d.runFor(d.scaleTimeout(2))
-				for _, holder := range holders {
-					_, found := holder.process.replica.GetState().GetValue([]byte("erased-0"))
-					require.True(t, found && holder.process.replica.GetStatus().HasConflict, "seed %d, %v:%s", d.seed, holder, d.describeNodes())
-					holder.endProcess(exitKill, 0)
+		t.Run(fmt.Sprint(retainedLogSize), func(t *testing.T) {
+			t.Parallel()
+			runOnConvergedShard(t, func(s *settings) { s.NodeCount, s.RetainedLogSize = 5, retainedLogSize }, func(d *divergence) {
+				holders, target := []*node{d.leader, d.followers[0]}, d.followers[1]
+				image := target.captureMachineImage()
+				d.partitionSide(d.followers[2:], never)
+				holders[0].isForeign, holders[1].isForeign, target.isForeign = true, true, true
+				for index := range 10 {
+					command, waiter := newSetCommand(fmt.Sprint("erased-", index), []byte("1")), &uncheckedWrite{}
+					d.leader.postTask(func() {
+						require.NoError(t, d.leader.process.replica.ProposeCommand(kv.AppendCommand(nil, &command), waiter))
+					})
+					require.True(t, d.runUntil(d.scaleTimeout(1), func() bool { return waiter.isAcknowledged }))
 				}
-				require.False(t, slices.ContainsFunc(d.nodes, (*node).isServing))
-			}
+				target.endProcess(exitPowerLoss, d.scaleTimeout(0.1))
+				target.rollBackMachine(image)
+				target.isForeign = false
+				d.healLinks()
+				d.partitionSide(holders, never)
+				d.runFor(d.scaleTimeout(2.5))
+				d.scheduleWrites(drawElement(d.random, 0, 100), d.scaleTimeout(1))
+				d.runFor(d.scaleTimeout(1.5))
+				// The leader may see the hash of a holder before that holder sees the conflict.
+				d.corrupted = holders[0]
+				d.hasForked = true
+				d.healLinks()
+				for range 2 {
+					d.runFor(d.scaleTimeout(2))
+					for _, holder := range holders {
+						_, found := holder.process.replica.GetState().GetValue([]byte("erased-0"))
+						require.True(t, found && holder.process.replica.GetStatus().HasConflict, "seed %d, %v:%s", d.seed, holder, d.describeNodes())
+						holder.endProcess(exitKill, 0)
+					}
+					require.False(t, slices.ContainsFunc(d.nodes, (*node).isServing))
+				}
+			})
 		})
 	}
 }

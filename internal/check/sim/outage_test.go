@@ -25,6 +25,16 @@ var outageCases = map[string]struct {
 
 // runOutages calls check with the substitute on which the survivors agree, after a fault of the leader under writes.
 func runOutages(t *testing.T, check func(t *testing.T, c *cluster, substitute *node)) {
+	t.Parallel()
+	for _, options := range serviceModes {
+		t.Run(fmt.Sprint("service=", options.UsesService), func(t *testing.T) {
+			t.Parallel()
+			runOutagesWith(t, options, check)
+		})
+	}
+}
+
+func runOutagesWith(t *testing.T, options Options, check func(t *testing.T, c *cluster, substitute *node)) {
 	const seedCount, programSeedCount = 20, 10
 	for name, outage := range outageCases {
 		for run := range uint64(seedCount + programSeedCount) {
@@ -33,7 +43,7 @@ func runOutages(t *testing.T, check func(t *testing.T, c *cluster, substitute *n
 				settings := drawSettings(seed)
 				settings.Timing, settings.RequestTimeout = raft.NewDefaultTiming(), 1500*time.Millisecond
 				settings.LinkLatency, settings.DiskLatency, settings.RetainedLogSize = 200*time.Microsecond, 2*time.Millisecond, 0
-				c := newCluster(seed, settings, Options{})
+				c := newCluster(seed, settings, options)
 				if run >= seedCount {
 					c.programs = newProgramChecker()
 				}
