@@ -64,7 +64,10 @@ func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
 		checkUndoneRemoval(t, false, func(d *deployment, machines map[string]*supervisor.Process) {
 			for _, name := range []string{"b", "c"} {
 				machines[name] = d.startMachine(name)
-				testcluster.WaitForOutput(t, machines[name], "stopping a removed node")
+				// A supervisor that has the document before it starts any node has none to stop.
+				if !strings.Contains(machines[name].GetOutput(), "runs 0 nodes") {
+					testcluster.WaitForOutput(t, machines[name], "stopping a removed node")
+				}
 			}
 		})
 	})
