@@ -78,12 +78,13 @@ func (c *Client) FindUsersInEffect(ctx context.Context, document *configuration.
 }
 
 func (c *Client) waitForUsers(ctx context.Context, users *security.Users) (outdatedMachines []string) {
-	silent, _ := c.OfferDocument(ctx, c.cluster.Nodes, c.document)
+	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
+	silent, _ := c.OfferDocument(ctx, nodes, c.document)
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	digest := users.ComputeDigest()
-	_ = ForEachNode(c.cluster.Nodes, func(node topology.Node) error {
+	_ = ForEachNode(nodes, func(node topology.Node) error {
 		err := RetryUntilSuccess(ctx, func() error {
 			status, err := c.GetSecurityStatus(ctx, node)
 			if err == nil && status.Users != digest {

@@ -18,6 +18,8 @@ import (
 const (
 	settingsPollInterval = 250 * time.Millisecond
 	deferredPollInterval = 2 * time.Second
+	// deferralDelay exceeds the stop of a node, whose restart a previous reconciler may have begun.
+	deferralDelay = 6 * time.Second
 )
 
 // ChangeSettings stores settings in the document, and follows the plan that brings them into effect.
@@ -77,6 +79,7 @@ func surveySettings(ctx context.Context, client *adminclient.Client, machines []
 func executeSettings(ctx context.Context, run *reconciler.Run) error {
 	planContext, cancel := run.CancelWhen(ctx, func(document *configuration.Document) bool { return run.FindPlan(document).IsCancelled })
 	defer cancel()
+	progressTime := time.Now()
 	for machines := run.GetClient().GetCluster().GetMachineNames(); len(machines) > 0 && planContext.Err() == nil; {
 		s := surveySettings(planContext, run.GetClient(), machines)
 		machines = slices.Concat(s.outdated, s.pending, s.silent)
@@ -96,6 +99,8 @@ func executeSettings(ctx context.Context, run *reconciler.Run) error {
 					plan.Error = fmt.Sprintf("the settings are stored, and take effect at the next start of each machine: %v", err)
 				})
 			}
+		case len(s.silent) > 0 && time.Since(progressTime) < deferralDelay:
+			clock.SleepUntilDone(planContext, settingsPollInterval)
 		case len(s.silent) > 0 && !run.GetPlan().IsDeferred:
 			err = run.UpdatePlan(planContext, func(_ *configuration.Document, plan *configuration.Plan) {
 				plan.IsDeferred = true
@@ -103,6 +108,9 @@ func executeSettings(ctx context.Context, run *reconciler.Run) error {
 			})
 		case len(s.silent) > 0:
 			clock.SleepUntilDone(planContext, deferredPollInterval)
+		}
+		if len(s.outdated) > 0 {
+			progressTime = time.Now()
 		}
 		if err != nil && planContext.Err() == nil {
 			return err
