@@ -64,6 +64,11 @@ Without the change feed, the first row had 3.3, 14 and 11.4. With it, the disk w
 With files of 16 MiB, 270 grants were closed in two minutes of such loads, because the records without a checkpoint exceeded half a file. Machines with 64 nodes now have files of 32 MiB.
 A run with 100 million keys then closed 8 that way, but also had 1,368 timeouts of 100 ms, at unrecorded times that include the loading of the keys.
 
+### A closed `gateway_port`
+
+With a firewall between the services, each new attempt of a route cost its timeout of 100 ms. On 2 x 3 nodes, the write p99 rose from 19 to about 100 ms, and reads of pending keys waited as long.
+A leader's service now refuses a follower to which it has no link, so the leader uses its own socket at once. The write p99 is then 29 to 41 ms, against 12 ms with open ports in that run, and the slowest read takes 33 ms.
+
 ## The limit
 
 Cores in a profile of series 1, where 21,000 entries a second held 1.2 debits each:

@@ -95,3 +95,6 @@ func (n *node) receiveServiceMessage(from raft.NodeID, encoded []byte, isCorrupt
 		}
 	})
 }
+
+// IsConnected implements service.Network. Simulated links fail silently, which is the harder case.
+func (*serviceProcess) IsConnected(raft.NodeID) bool { return true }

@@ -100,6 +100,12 @@ func (l *Links) SetCertificates(certificates *security.Certificates) {
 // GetCounters counts each frame once, however many messages it holds.
 func (l *Links) GetCounters() transport.Counters { return l.transport.GetCounters() }
 
+// IsConnected implements service.Network.
+func (l *Links) IsConnected(to raft.NodeID) bool {
+	machine := l.findMachine(to)
+	return machine != nil && l.transport.IsConnected(machine.id)
+}
+
 // Send implements service.Network. It copies payload into the next frame for the machine of to, or drops it. from is a node of this machine.
 func (l *Links) Send(from, to raft.NodeID, payload []byte) {
 	if faults := l.faultedNodes[from]; faults != nil {

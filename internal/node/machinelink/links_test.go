@@ -166,6 +166,19 @@ func TestLinkSharesItsPortWithClients(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAcceptedLinkIsConnected(t *testing.T) {
+	first, second := startMachines(t)
+	checkConnection := func() (isConnected bool) {
+		first.loop.Execute(func() { isConnected = first.links.IsConnected(2) })
+		return isConnected
+	}
+	first.reporter.SetIncarnation(7)
+	require.False(t, checkConnection())
+	second.reporter.SetIncarnation(7)
+	sendUntilReceived(first, second, 1, 2, "connected")
+	require.True(t, checkConnection())
+}
+
 func TestOtherIncarnationIsRefused(t *testing.T) {
 	first, second := startMachines(t)
 	first.reporter.SetIncarnation(7)

@@ -145,6 +145,12 @@ func (t *Transport) GetVersion(peer raft.NodeID) raft.ProtocolVersion {
 	return supportedVersions.highest
 }
 
+// IsConnected reports whether the peer has a connection that has passed the handshake.
+func (t *Transport) IsConnected(peer raft.NodeID) bool {
+	link := t.links[peer]
+	return link != nil && link.current != nil
+}
+
 // SendFrame queues a copy of payload, or drops it. It implements FrameFunc.
 func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte) {
 	if len(payload) > MaxPayloadSize {

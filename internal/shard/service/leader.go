@@ -41,7 +41,12 @@ func (s *Service) forwardSubmission(g *openGrant, submission *raft.Submission, e
 		if receiver.Grant != target.Grant || receiver.isRefusing {
 			receiver.Target, receiver.isRefusing, receiver.announcedCommit = target, false, 0
 		}
-		s.sendAppend(g, receiver, encodedEntries)
+		if s.options.Network.IsConnected(target.Node) {
+			s.sendAppend(g, receiver, encodedEntries)
+		} else {
+			// Behind a firewall, each new attempt of the route would otherwise cost its timeout.
+			s.receiveAnswer(target.Node, &grant.Message{Kind: grant.MessageRefusal, LeaderGrant: g.terms.ID, FollowerGrant: target.Grant, Slot: target.Slot})
+		}
 	}
 }
 

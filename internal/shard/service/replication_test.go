@@ -44,6 +44,10 @@ func (n *testNetwork) Send(from, to raft.NodeID, data []byte) {
 	*n = append(*n, testMessage{from, to, append([]byte(nil), data...)})
 }
 
+const unreachableNode = 99
+
+func (*testNetwork) IsConnected(to raft.NodeID) bool { return to != unreachableNode }
+
 // exchangeMessages delivers input, completes one sync and returns the output.
 func (m *testMachine) exchangeMessages(input testNetwork) (output testNetwork) {
 	m.service.options.Network = &output
@@ -81,6 +85,21 @@ func TestShardsShareOneSyncAndWakeOnlyTheirLeaders(t *testing.T) {
 		require.EqualValues(t, expected, followers[shard].segment.Commit.GetPosition())
 		require.Equal(t, []int{1, 0}, []int{leaders[shard].wakeCount, followers[shard].wakeCount})
 	}
+}
+
+func TestFollowerWithoutALinkIsRefusedAtOnce(t *testing.T) {
+	m := newTestMachine(t, 1)
+	leader := m.openGrant(11, 0)
+	leader.segment.SetQuiet(true)
+	submission := raft.Submission{
+		Quorum: 2, Targets: []raft.Target{{Slot: 1, Node: 21, Grant: 21}, {Slot: 2, Node: unreachableNode, Grant: 31}},
+		Entries: []raft.Entry{newTestEntry(testStartIndex+1, []byte{1})},
+	}
+	require.True(t, leader.segment.Submitted.PublishRecord(grant.AppendSubmission(nil, leader.id, &submission)))
+	require.Len(t, m.exchangeMessages(nil), 1)
+	require.Zero(t, leader.segment.GetFollower(1))
+	require.Equal(t, raft.ServiceProgress{RefusalCount: 1}, leader.segment.GetFollower(2))
+	require.Equal(t, 1, leader.wakeCount)
 }
 
 func TestUnexpectedAppendsAreRefused(t *testing.T) {

@@ -31,6 +31,8 @@ type Network interface {
 	// Send copies message, and passes it to ReceiveMessage on the machine of the node to. It may lose, delay, repeat or
 	// reorder it, and must apply the injected faults of the link between the two nodes. It must not call the Service.
 	Send(from, to raft.NodeID, message []byte)
+	// IsConnected is false if Send is known to lose every message for the node to.
+	IsConnected(to raft.NodeID) bool
 }
 
 // Options configures a Service.
