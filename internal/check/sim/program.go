@@ -144,12 +144,7 @@ func (p *program) queueOn(k *connection, attempt *writeAttempt) error {
 	if err := k.session.QueueProgram(&session.ProgramRequest{Program: p, Keys: keys}, resp.Version2, 0); err != nil {
 		return err
 	}
-	k.session.FilterLastReply(func(output, reply []byte) []byte {
-		if resp.Kind(reply[0]) == resp.KindError {
-			return append(output, reply...)
-		}
-		return k.appendResult(output, result{request: attempt, outcome: outcome{transactionReply: string(reply)}})
-	})
+	k.recordLastReply(attempt)
 	return nil
 }
 

@@ -136,13 +136,18 @@ func (t *transaction) queueOn(k *connection, attempt *writeAttempt) error {
 	if err := k.session.QueueTransaction(queued, resp.Version2, 0); err != nil {
 		return err
 	}
+	k.recordLastReply(attempt)
+	return nil
+}
+
+// recordLastReply makes the reply to the last queued request the outcome of attempt, unless it is an error.
+func (k *connection) recordLastReply(attempt *writeAttempt) {
 	k.session.FilterLastReply(func(output, reply []byte) []byte {
 		if resp.Kind(reply[0]) == resp.KindError {
 			return append(output, reply...)
 		}
 		return k.appendResult(output, result{request: attempt, outcome: outcome{transactionReply: string(reply)}})
 	})
-	return nil
 }
 
 // executeTransaction applies t, which is the next command of entry, to the model.
