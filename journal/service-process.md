@@ -69,6 +69,21 @@ A run with 100 million keys then closed 8 that way, but also had 1,368 timeouts 
 With a firewall between the services, each new attempt of a route cost its timeout of 100 ms. On 2 x 3 nodes, the write p99 rose from 19 to about 100 ms, and reads of pending keys waited as long.
 A leader's service now refuses a follower to which it has no link, so the leader uses its own socket at once. The write p99 is then 29 to 41 ms, against 12 ms with open ports in that run, and the slowest read takes 33 ms.
 
+## Before and after
+
+d18ef64, where the service was off, alternated with eb2b2b6 on one machine: three fresh clusters each, 10 million keys, 8 s for each load, every answer checked. Figures are median (worst).
+The first run of d18ef64 had a steal of 0.4 to 2.6 vCPUs and a generator lag of up to 1.6 ms, and gives its worst values. The others had no steal and a lag of at most 0.61 ms.
+The cores of d18ef64 are those of its processes; those of eb2b2b6 include about 0.9 of the kernel. The later build also records the change feed.
+
+| Load | Read p99 before | After | Debit p99 before | After | Cores before | After |
+|---|---|---|---|---|---|---|
+| Peak, at the nodes before and routed after | 0.83 (2.62) | 1.12 (1.17) | 29 (29) | 5.9 (6.0) | 17.0 | 12.9 |
+| Peak through the Go client | 2.00 (2.37) | 1.26 (1.33) | 25 (26) | 5.7 (5.8) | 15.8 | 11.1 |
+| Peak at any gateway | 24 (38) | 3.0 (3.0) | 37 (44) | 8.1 (9.0) | 20.8 | 13.9 |
+| Ten times peak, as the first row | 5.8 (55) | 11 (15) | 36 (57) | 45 (48) | 19.3 | 19.3 |
+
+The service stays the default for its gains at peak, although ten times peak is slower.
+
 ## The limit
 
 Cores in a profile of series 1, where 21,000 entries a second held 1.2 debits each:
