@@ -155,6 +155,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [An audit that shares no code](audit.md)
 - [Finding leaks under random faults](soak.md)
 - [Tests on separate machines](separate-machines.md)
+- [The machine service on separate machines](service-on-separate-machines.md)
 - [Fault tests of the first release](first-release-checks.md)
 
 ## Structure
