@@ -140,6 +140,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Testing
 
 - [A generator that is not the bottleneck](bench-driver.md)
+- [The machine service on separate machines](service-on-separate-machines.md)
 - [Checking every answer at four million requests a second](bench-checker.md)
 - [Checking histories from outside](history-checker.md)
 - [Checking reads that need no leader](checking-availability.md)
@@ -155,7 +156,6 @@ Each entry records one decision: the problem, the options with their measurement
 - [An audit that shares no code](audit.md)
 - [Finding leaks under random faults](soak.md)
 - [Tests on separate machines](separate-machines.md)
-- [The machine service on separate machines](service-on-separate-machines.md)
 - [Fault tests of the first release](first-release-checks.md)
 
 ## Structure
