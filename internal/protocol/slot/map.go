@@ -9,6 +9,7 @@ import (
 type Map struct {
 	owners [Count]uint16
 	sets   []Set // by shard
+	runs   []Run
 }
 
 // NewEvenMap returns the map of a new cluster: shard n owns the nth of shardCount ranges, whose sizes differ
@@ -19,19 +20,26 @@ func NewEvenMap(shardCount int) *Map {
 
 // NewMap assigns each slot to findOwner(slot), which must be less than shardCount.
 func NewMap(shardCount int, findOwner func(slot int) int) *Map {
+	return newVersionedMap(shardCount, func(slot int) (int, uint64) { return findOwner(slot), 0 })
+}
+
+func newVersionedMap(shardCount int, findOwner func(slot int) (shard int, version uint64)) *Map {
 	if shardCount < 1 || shardCount > Count {
 		panic(fmt.Sprintf("shardCount %d must be between 1 and %d", shardCount, Count))
 	}
 	m := &Map{sets: make([]Set, shardCount)}
-	first, shard := 0, findOwner(0)
 	for slot := range Count {
-		if owner := findOwner(slot); owner != shard {
-			m.sets[shard] = append(m.sets[shard], Range{First: first, Last: slot - 1})
-			first, shard = slot, owner
+		shard, version := findOwner(slot)
+		if last := len(m.runs) - 1; last >= 0 && m.runs[last].Shard == shard && m.runs[last].Version == version {
+			m.runs[last].Last = slot
+		} else {
+			m.runs = append(m.runs, Run{Range{First: slot, Last: slot}, shard, version})
 		}
 		m.owners[slot] = uint16(shard)
 	}
-	m.sets[shard] = append(m.sets[shard], Range{First: first, Last: Count - 1})
+	for _, run := range m.runs {
+		m.sets[run.Shard] = m.sets[run.Shard].AppendRange(run.Range)
+	}
 	return m
 }
 
