@@ -38,7 +38,7 @@ type readLink struct {
 type linkChannel struct {
 	link   *readLink
 	shard  *shard
-	route  *routing.Channel[*request]
+	route  routing.LinkChannel[*request]
 	number uint32
 }
 
@@ -46,7 +46,7 @@ type linkChannel struct {
 func (*shard) EncodeRead(r *request) (readlink.Operation, []byte) { return r.operation, r.data }
 
 // OpenChannel implements routing.LinkHost.
-func (s *shard) OpenChannel(route *routing.Channel[*request]) routing.ChannelSocket {
+func (s *shard) OpenChannel(route routing.LinkChannel[*request]) routing.ChannelSocket {
 	set, address := &s.client.links, route.GetAddress()
 	set.mutex.Lock()
 	defer set.mutex.Unlock()

@@ -51,6 +51,6 @@ func (h *linkHost) DialServer(address string, finishDial func(*eventloop.Conn, c
 	})
 }
 
-func (h *linkHost) FinishRead(channel *routing.Channel[request], routed routedRequest, reply *resp.Reply, _ []byte) {
+func (h *linkHost) FinishRead(channel routing.LinkChannel[request], routed routedRequest, reply *resp.Reply, _ []byte) {
 	h.driver.finishRequest(&routed.Payload, reply, channel.GetAddress(), h.arrivalTime)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // OpenChannel implements routing.LinkHost.
-func (b *backend) OpenChannel(channel *routing.Channel[*request]) routing.ChannelSocket {
+func (b *backend) OpenChannel(channel routing.LinkChannel[*request]) routing.ChannelSocket {
 	return b.links.OpenChannel(channel)
 }
 
@@ -20,7 +20,7 @@ func (*backend) EncodeRead(r *request) (readlink.Operation, []byte) { return r.o
 func (b *backend) ReadClock() time.Duration { return b.readClock() }
 
 // FinishRead implements looplink.Host.
-func (b *backend) FinishRead(channel *routing.Channel[*request], routed routedRequest, _ *resp.Reply, encoding []byte) {
+func (b *backend) FinishRead(channel routing.LinkChannel[*request], routed routedRequest, _ *resp.Reply, encoding []byte) {
 	b.counters.sharedReads++
 	routed.Payload.handleReply(channel, encoding)
 }

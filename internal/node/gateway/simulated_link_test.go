@@ -17,12 +17,12 @@ var simulatedReport = string(clientlease.AppendReport(nil, clientlease.Report{Te
 type simulatedLink struct {
 	*backend
 	shard    *simulatedShard
-	channel  *routing.Channel[*request]
+	channel  routing.LinkChannel[*request]
 	requests []readlink.Request
 	replies  []readlink.Reply
 }
 
-func (l *simulatedLink) OpenChannel(channel *routing.Channel[*request]) routing.ChannelSocket {
+func (l *simulatedLink) OpenChannel(channel routing.LinkChannel[*request]) routing.ChannelSocket {
 	l.channel = channel
 	return l
 }

@@ -19,7 +19,7 @@ type Host[P any] interface {
 	// DialServer calls finishDial later, as Loop.Dial does.
 	DialServer(address string, finishDial func(*eventloop.Conn, credentials.Credentials, error) eventloop.Handler)
 	// FinishRead takes a result of channel.HandleReply, and the encoding of reply.
-	FinishRead(channel *routing.Channel[P], request routing.Request[P], reply *resp.Reply, encoding []byte)
+	FinishRead(channel routing.LinkChannel[P], request routing.Request[P], reply *resp.Reply, encoding []byte)
 }
 
 // Pool holds one link to each gateway. Its methods must run on the loop.
@@ -49,7 +49,7 @@ type link[P any] struct {
 	// handshakeCount replies precede the frames. Until then, earlyOutput holds the probes.
 	handshakeCount int
 	earlyOutput    []byte
-	channels       map[uint32]*routing.Channel[P]
+	channels       map[uint32]routing.LinkChannel[P]
 	lastNumber     uint32
 	isClosed       bool
 	reply          resp.Reply
@@ -62,10 +62,10 @@ type channelSocket[P any] struct {
 }
 
 // OpenChannel implements that method of routing.LinkHost.
-func (p *Pool[P]) OpenChannel(channel *routing.Channel[P]) routing.ChannelSocket {
+func (p *Pool[P]) OpenChannel(channel routing.LinkChannel[P]) routing.ChannelSocket {
 	l := p.links[channel.GetAddress()]
 	if l == nil {
-		l = &link[P]{pool: p, address: channel.GetAddress(), handshakeCount: 1, channels: map[uint32]*routing.Channel[P]{}}
+		l = &link[P]{pool: p, address: channel.GetAddress(), handshakeCount: 1, channels: map[uint32]routing.LinkChannel[P]{}}
 		p.links[l.address] = l
 		p.host.DialServer(l.address, l.finishDial)
 	}

@@ -41,6 +41,8 @@ const (
 	OperationExists
 	OperationLength
 	OperationBalance
+	// OperationWrite has a result of AppendWrite as its command.
+	OperationWrite
 )
 
 // FindOperation returns the Operation of a command name in upper or lower case, or OperationNone.
@@ -70,6 +72,8 @@ const (
 	StatusDeclined
 	// StatusUnavailable means that the gateway cannot answer any request for the node at present.
 	StatusUnavailable
+	// StatusUncertain means that a write may or may not take effect.
+	StatusUncertain
 )
 
 // ProcessToken is a random number, other than 0, that identifies one process of a node.

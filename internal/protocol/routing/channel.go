@@ -21,7 +21,6 @@ const (
 
 // Channel carries the reads of one Router on the read link to the gateway of its leader's machine, which all shards
 // share. It is only a shortcut: every read that it cannot get answered quickly continues on the router's connections.
-// The host reports the link's events to it. After HandleClose, it ignores them.
 type Channel[P any] struct {
 	router *Router[P]
 	// connection has verified the identity of the node process for which the gateway answers.
@@ -55,7 +54,7 @@ type channelRead[P any] struct {
 	isAnswered bool
 }
 
-// GetAddress returns the host and port of the gateway.
+// GetAddress implements LinkChannel.
 func (c *Channel[P]) GetAddress() string { return c.connection.gateway.address }
 
 // sendRead reports whether it has sent request. Unlike a node, a gateway cannot make a quorum read, so that takes a lease.
@@ -96,8 +95,7 @@ func (c *Channel[P]) sendProbe(now time.Duration) {
 	}
 }
 
-// HandleReply takes a frame that had arrived when the host read arrivalTime from Host.ReadClock. If hasResult is true,
-// it has set reply, which aliases frame.Payload and ends request.
+// HandleReply implements LinkChannel.
 func (c *Channel[P]) HandleReply(frame *readlink.Reply, arrivalTime time.Duration, reply *resp.Reply) (request Request[P], hasResult bool) {
 	if c.isClosed {
 		return request, false
@@ -215,7 +213,7 @@ func (c *Channel[P]) closeLink() {
 	c.HandleClose()
 }
 
-// HandleClose closes the channel, and returns its reads to the router.
+// HandleClose implements LinkChannel.
 func (c *Channel[P]) HandleClose() {
 	if !c.isClosed {
 		c.isClosed = true

@@ -50,7 +50,8 @@ func (g *fakeGateway) countAnswers(reads []*fakeRequest) (answerCount int) {
 	return answerCount
 }
 
-func (g *fakeGateway) OpenChannel(channel *Channel[int]) ChannelSocket {
+func (g *fakeGateway) OpenChannel(opened LinkChannel[int]) ChannelSocket {
+	channel := opened.(*Channel[int])
 	if g.channel, g.openCount = channel, g.openCount+1; g.isDown {
 		g.shard.scheduleEvent(g.shard.now+fakeRoundTrip/2, channel.HandleClose)
 	}

@@ -52,11 +52,19 @@ func (c *Connection[P]) refreshNodeTime() {
 	}
 }
 
-// sendDeadline errs on the early side, because the node read its clock before receiveTime.
+// convertTime returns a time of the host on the node's clock, or 0 if that is unknown. It errs on the early side, because
+// the node read its clock before receiveTime.
+func (d *nodeDeadline) convertTime(hostTime time.Duration) time.Duration {
+	if d.nodeTime == 0 {
+		return 0
+	}
+	interval := hostTime - d.receiveTime
+	return max(d.nodeTime+interval-interval/driftDivisor, time.Millisecond)
+}
+
 func (c *Connection[P]) sendDeadline(deadline time.Duration) {
 	c.deadline.current = deadline
-	interval := deadline - c.deadline.receiveTime
-	nodeTime := c.deadline.nodeTime + interval - interval/driftDivisor
+	nodeTime := c.deadline.convertTime(deadline)
 	c.sendCommand(func(reply resp.Reply) {
 		if reply.Kind == resp.KindInteger {
 			c.recordNodeTime(reply.Integer)

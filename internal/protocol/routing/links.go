@@ -15,12 +15,23 @@ const maxChannelDelayShift = 7
 type LinkHost[P any] interface {
 	// OpenChannel adds channel to the link to channel.GetAddress(), which it dials if necessary. The host later calls
 	// HandleClose if the link fails.
-	OpenChannel(channel *Channel[P]) ChannelSocket
+	OpenChannel(channel LinkChannel[P]) ChannelSocket
 	// EncodeRead returns readlink.OperationNone for a read that must go to the node. command is valid until the next call.
 	EncodeRead(payload P) (operation readlink.Operation, command []byte)
 }
 
-// ChannelSocket is the sending side of a Channel. No method blocks.
+// LinkChannel is a Channel or a WriteChannel. The host reports the link's events to it. After HandleClose, it ignores them.
+type LinkChannel[P any] interface {
+	// GetAddress returns the host and port of the gateway.
+	GetAddress() string
+	// HandleReply takes a frame that had arrived when the host read arrivalTime from Host.ReadClock. If hasResult is true,
+	// it has set reply, which aliases frame.Payload and ends request.
+	HandleReply(frame *readlink.Reply, arrivalTime time.Duration, reply *resp.Reply) (request Request[P], hasResult bool)
+	// HandleClose closes the channel, and returns its requests to the router.
+	HandleClose()
+}
+
+// ChannelSocket is the sending side of a LinkChannel. No method blocks.
 type ChannelSocket interface {
 	// SendRequest sets request.Channel, and reports whether it has buffered request. It always buffers a probe.
 	SendRequest(request readlink.Request) bool
@@ -54,9 +65,14 @@ func (c *Connection[P]) requestGateway() {
 type routerLinks[P any] struct {
 	host    LinkHost[P] // may be nil
 	channel *Channel[P] // may be nil
-	// resultCount is the number of reads that channels have ended.
+	// resultCount is the number of reads and writes that channels have ended.
 	resultCount int
-	// isChannelNeeded is true if a read has found no channel since the last check. None opens until delay has passed.
+	channelSchedule
+}
+
+// channelSchedule decides when a router opens its next channel of one kind.
+type channelSchedule struct {
+	// isChannelNeeded is true if a request has found no channel since the last check. None opens until delay has passed.
 	isChannelNeeded bool
 	delay           time.Duration
 	failureCount    int
@@ -73,27 +89,32 @@ func (l *routerLinks[P]) sendRead(request Request[P]) bool {
 
 // checkChannel runs every MonitorInterval.
 func (r *Router[P]) checkChannel() {
-	l := &r.links
-	if l.channel != nil {
+	if l := &r.links; l.channel != nil {
 		l.channel.checkTimeouts()
-		return
+	} else if c := r.selectGateway(&l.channelSchedule, &r.reads); c != nil {
+		l.channel = &Channel[P]{router: r, connection: c, detector: overdueDetector{interval: minCheckInterval}}
+		l.channel.timer, l.channel.socket = r.host.NewTimer(l.channel.checkReads), l.host.OpenChannel(l.channel)
 	}
-	isNeeded := l.isChannelNeeded
-	if l.isChannelNeeded, l.delay = false, max(l.delay-MonitorInterval, 0); !isNeeded || l.delay > 0 {
-		return
+}
+
+// selectGateway runs every MonitorInterval while p has no channel. It returns the connection of the next one, once that is due.
+func (r *Router[P]) selectGateway(schedule *channelSchedule, p *pipeline[P]) *Connection[P] {
+	isNeeded := schedule.isChannelNeeded
+	if schedule.isChannelNeeded, schedule.delay = false, max(schedule.delay-MonitorInterval, 0); !isNeeded || schedule.delay > 0 {
+		return nil
 	}
 	for _, c := range r.connections {
-		if !c.isActive || c.pipeline != &r.reads || c.lease.support != leaseSupported || c.lease.isDisabled {
+		if !c.isActive || !c.isOpen || c.pipeline != p || p == &r.reads && (c.lease.support != leaseSupported || c.lease.isDisabled) {
 			continue
 		}
 		if !c.gateway.isRequested {
 			c.requestGateway()
 		} else if c.gateway.token != 0 {
-			l.channel = &Channel[P]{router: r, connection: c, detector: overdueDetector{interval: minCheckInterval}}
-			l.channel.timer, l.channel.socket = r.host.NewTimer(l.channel.checkReads), l.host.OpenChannel(l.channel)
+			return c
 		}
-		return
+		break
 	}
+	return nil
 }
 
 func (l *routerLinks[P]) closeChannel() {
@@ -103,6 +124,11 @@ func (l *routerLinks[P]) closeChannel() {
 }
 
 func (l *routerLinks[P]) removeChannel() {
-	l.channel, l.delay = nil, MonitorInterval<<min(l.failureCount, maxChannelDelayShift)
-	l.failureCount++
+	l.channel = nil
+	l.postponeChannel()
+}
+
+func (s *channelSchedule) postponeChannel() {
+	s.delay = MonitorInterval << min(s.failureCount, maxChannelDelayShift)
+	s.failureCount++
 }

@@ -41,6 +41,7 @@ type Router[P any] struct {
 	fallback             readFallback[P]
 	search               leaderSearch[P]
 	links                routerLinks[P]
+	writeLinks           writeLinks[P]
 	locator              *Locator
 	connections          []*Connection[P] // all that are not closed
 	lastFailure          error            // explains a retry timeout
@@ -64,7 +65,7 @@ func (r *Router[P]) UseLinks(host LinkHost[P]) { r.links.host = host }
 
 // SubmitRequest queues request, and sends it if a connection takes it.
 func (r *Router[P]) SubmitRequest(request Request[P]) {
-	if request.Class == Read && r.links.sendRead(request) {
+	if request.Class == Read && r.links.sendRead(request) || request.Class == DeduplicatedWrite && r.writeLinks.sendWrite(request) {
 		return
 	}
 	p := r.selectPipeline(request.Class)
@@ -129,6 +130,7 @@ func (r *Router[P]) CheckTimeouts() {
 		isSuspected = isSuspected || p.refusalCount > 0 && p.pendingCount > 0
 	}
 	r.checkChannel()
+	r.checkWriteChannel()
 	r.reads.hedges.updateBudget()
 	r.locator.SetSuspected(isSuspected)
 	r.locator.SetTimedOut(isTimedOut)
@@ -142,6 +144,7 @@ func (r *Router[P]) CheckTimeouts() {
 // CloseConnections closes the present connections, and retries or fails their requests.
 func (r *Router[P]) CloseConnections(cause error) {
 	r.links.closeChannel()
+	r.writeLinks.closeChannel()
 	for _, c := range slices.Backward(slices.Clone(r.connections)) {
 		c.HandleClose(cause)
 	}
