@@ -22,6 +22,8 @@ type Report struct {
 	StepCount        int           `json:"step_count"`
 	SimulatedSeconds int           `json:"simulated_seconds"`
 	ViolationCounts  map[Check]int `json:"violation_counts"`
+	// Fingerprint is the sum of each Result.Fingerprint. A change that keeps the behavior keeps it.
+	Fingerprint uint64 `json:"fingerprint,string"`
 	// Violations holds those of the lowest seeds.
 	Violations []*Violation `json:"violations"`
 	// WorstResumeTime is the highest Result.ResumeTime, which WorstResumeSeed produced.
@@ -49,7 +51,7 @@ func NewReport() *Report {
 func summarizeRun(seed uint64, result Result) *Report {
 	report := &Report{
 		SeedCount: 1, StepCount: result.StepCount, SimulatedSeconds: int(result.SimulatedTime.Seconds() + 0.5),
-		WorstResumeTime: result.ResumeTime, WorstResumeSeed: seed, Paths: map[Path]PathCount{},
+		WorstResumeTime: result.ResumeTime, WorstResumeSeed: seed, Fingerprint: result.Fingerprint, Paths: map[Path]PathCount{},
 	}
 	if violation := result.Violation; violation != nil {
 		report.ViolationCounts, report.Violations = map[Check]int{violation.Check: 1}, []*Violation{violation}
@@ -66,6 +68,7 @@ func summarizeRun(seed uint64, result Result) *Report {
 func (r *Report) Merge(other *Report) {
 	r.SeedCount += other.SeedCount
 	r.StepCount += other.StepCount
+	r.Fingerprint += other.Fingerprint
 	r.SimulatedSeconds += other.SimulatedSeconds
 	for check, count := range other.ViolationCounts {
 		r.ViolationCounts[check] += count
@@ -105,6 +108,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s: %d seeds\n", check, r.ViolationCounts[check])
 		violationCount += r.ViolationCounts[check]
 	}
+	fmt.Fprintf(table, "fingerprint of all messages: %016x\n", r.Fingerprint)
 	fmt.Fprintf(table, "seeds by resumption of reads, in election timeouts: %v\n", &r.ResumeCounts)
 	fmt.Fprintf(table, "slowest resumption of reads: %.2f election timeouts (seed %d)\n", r.WorstResumeTime, r.WorstResumeSeed)
 	fmt.Fprintf(table, "%d seeds, %d steps, %d simulated seconds, %d violations\n", r.SeedCount, r.StepCount, r.SimulatedSeconds, violationCount)
