@@ -19,7 +19,7 @@ type commandSyntax struct {
 // describeCommand accepts at least two arguments. It leaves their validation to the server.
 func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 	switch string(arguments[0]) {
-	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL", "OUTCOME", "BALANCE", "HOLDS", "GETRANGE", "EXPIRETIME", "PEXPIRETIME",
+	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL", "OUTCOME", "BALANCE", "HOLDS", "GETRANGE", "GETBIT", "EXPIRETIME", "PEXPIRETIME",
 		"HGET", "HMGET", "HEXISTS", "HSTRLEN", "HLEN", "HGETALL", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD":
 		return commandSyntax{class: routing.Read, keyIndex: 1}, nil
 	case "DEBIT", "CREDIT", "VOID", "SETLIMIT":
@@ -36,7 +36,7 @@ func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 	case "SET":
 		return describeSet(arguments), nil
 	case "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST",
-		"EXPIREAT", "PEXPIREAT", "GETDEL", "GETEX", "GETSET", "MSETNX", "APPEND", "SETRANGE", "INCRBYFLOAT", "RENAME", "RENAMENX", "COPY",
+		"EXPIREAT", "PEXPIREAT", "GETDEL", "GETEX", "GETSET", "MSETNX", "APPEND", "SETRANGE", "SETBIT", "INCRBYFLOAT", "RENAME", "RENAMENX", "COPY",
 		"HSET", "HMSET", "HSETNX", "HDEL", "HINCRBY", "HINCRBYFLOAT":
 		return commandSyntax{class: routing.PlainWrite, keyIndex: 1}, nil
 	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":

@@ -32,6 +32,7 @@ var commandTemplates = []string{
 	"SET key value EX 1000 EXAT future", "SETNX key value", "MSET key value key value", "MSETNX key value key value", "MSETNX key value key",
 	"DEL key key", "DELIFEQ key value", "GETDEL key", "GETSET key value", "GETEX key", "GETEX key PERSIST", "GETEX key EX 1000",
 	"GETEX key PXAT 4000000000000", "GETEX key EXAT 1", "GETEX key PERSIST EX 1", "APPEND key value", "SETRANGE key offset value",
+	"SETBIT key integer 1", "SETBIT key offset 0", "SETBIT key offset integer", "GETBIT key integer",
 	"INCR key", "DECRBY key integer", "INCRBYFLOAT key float", "INCRBYFLOAT key inf",
 	"EXPIREAT key future", "EXPIREAT key future flag", "PEXPIREAT key 4000000000000", "EXPIRE key 1000 flag", "PERSIST key",
 	"RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key REPLACE", "COPY key key DB 0",

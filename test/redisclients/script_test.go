@@ -50,6 +50,7 @@ func TestLimitsAndFailuresChangeNothing(t *testing.T) {
 		EVAL | return 1 | 2 | a | b => CROSSSLOT
 		EVAL | return 1 | 2 | a => numkeys
 		EVAL | `+strings.Repeat(" ", kv.MaxScriptSize)+`return | 0 => maximum script size
+		SETBIT | {a}1 | 8388608 | 1 => exceeds maximum allowed size
 		SETRANGE | {a}1 | 1048576 | a => exceeds maximum allowed size
 		HSET | {a}1 | a | `+strings.Repeat("a", kv.MaxHashSize)+` => a hash may have at most
 		EVAL | local t = {} for i = 1, 4002 do t[i] = i end redis.call('hset', KEYS[1], unpack(t)) | 1 | {a}1 => a hash may have at most
@@ -83,6 +84,7 @@ func TestNoCommandOrScriptChangesWhatIsHeld(t *testing.T) {
 		SET | {a}card | 1 | EXAT | 1 => HELD
 		EXPIREAT | {a}card | 1 => HELD
 		APPEND | {a}card | 0 => HELD
+		SETBIT | {a}card | 0 | 1 => HELD
 		SETRANGE | {a}card | 0 | 9 => HELD
 		INCRBYFLOAT | {a}card | 0.5 => HELD
 		RENAME | {a}card | {a}other => HELD

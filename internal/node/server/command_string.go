@@ -20,6 +20,8 @@ func listStringCommands() []command {
 		{name: "msetnx", arity: -3, role: roleWrite, keys: keyValuePairs, parseWrite: parseMSetNX, appendResult: appendIntegerResult},
 		{name: "append", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newValueParser(kv.OpAppend)},
 		{name: "setrange", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetRange},
+		{name: "getbit", arity: 3, role: roleRead, keys: singleKey, read: readBit, readsOnlyValues: true},
+		{name: "setbit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetBit},
 		{name: "incrbyfloat", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newValueParser(kv.OpIncrByFloat)},
 		{name: "rename", arity: 3, role: roleWrite, keys: twoKeys, parseWrite: newRenameParser(kv.ConditionNone), appendResult: newRenameReply(appendResult)},
 		{

@@ -110,11 +110,6 @@ func (c *Command) Validate() error {
 	if operation.execute == nil {
 		return fmt.Errorf("%w: operation %d is unknown", ErrInvalidCommand, c.Op)
 	}
-	if operation.validate != nil {
-		if err := operation.validate(c); err != nil {
-			return err
-		}
-	}
 	expectedKeyCount, expectedValueCount := 1, 0
 	if operation.isMultiKey {
 		expectedKeyCount = len(c.Keys)
@@ -125,6 +120,11 @@ func (c *Command) Validate() error {
 	if len(c.Keys) != expectedKeyCount || len(c.Values) != expectedValueCount {
 		return fmt.Errorf("%w: operation %d has %d keys and %d values, expected %d and %d",
 			ErrInvalidCommand, c.Op, len(c.Keys), len(c.Values), expectedKeyCount, expectedValueCount)
+	}
+	if operation.validate != nil {
+		if err := operation.validate(c); err != nil {
+			return err
+		}
 	}
 	if err := checkSizes("key", c.Keys, MaxKeySize); err != nil {
 		return err

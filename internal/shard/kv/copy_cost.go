@@ -105,6 +105,9 @@ func (e *CopyEstimator) estimateStep(step *Command, pendingCount int, writtenSiz
 	case step.Op == OpSetRange && len(step.Keys) == 1:
 		copySize = max(copySize, int(min(step.Amount, MaxValueSize)))
 		recordSize(step.Keys[0], copySize, false)
+	case step.Op == OpSetBit && len(step.Keys) == 1:
+		copySize = max(copySize, int(min(step.Amount/8, MaxValueSize)))
+		recordSize(step.Keys[0], copySize, false)
 	case (step.Op == OpCopy || step.Op == OpRename) && len(step.Keys) == 2 && copySize >= minTrackedSize:
 		recordSize(step.Keys[1], copySize, false)
 	}

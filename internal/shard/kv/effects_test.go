@@ -26,6 +26,7 @@ var redisCommandSamples = map[string]Command{
 	"d\x01\x01k\x01\x01v\x06":                 {Op: OpSetRange, Keys: sampleKeys, Values: sampleValues, Amount: 3},
 	"e\x01\x01k\x01\x031.5":                   {Op: OpIncrByFloat, Keys: sampleKeys, Values: [][]byte{[]byte("1.5")}},
 	"f\x01\x01k\x01\x01v\x02\x00\x01\x00\x00": {Op: OpSetExpired, Keys: sampleKeys, Values: sampleValues, Condition: ConditionIfPresent, ReturnsPrevious: true},
+	"g\x01\x01k\x01\x011\x06":                 {Op: OpSetBit, Keys: sampleKeys, Values: [][]byte{[]byte("1")}, Amount: 3},
 	"h\x02\x01k\x01l\x01":                     {Op: OpCopy, Keys: [][]byte{[]byte("k"), []byte("l")}, Condition: ConditionIfAbsent},
 	"i\x02\x01k\x01l\x00":                     {Op: OpRename, Keys: [][]byte{[]byte("k"), []byte("l")}},
 	"l\x01\x01k\x01\x0d" + sampleEffect:       {Op: OpEffects, Keys: sampleKeys, Values: [][]byte{[]byte(sampleEffect)}},

@@ -11,7 +11,7 @@ var operationNames = [len(operations)]string{
 	OpAuthorize: "authorize", OpCapture: "capture", OpVoid: "void", OpSetLimit: "setlimit",
 	OpHashSet: "hset", OpHashSetIfAbsent: "hsetnx", OpHashDelete: "hdel", OpHashIncrBy: "hincrby", OpHashIncrByFloat: "hincrbyfloat",
 	OpGetDel: "getdel", OpGetEx: "getex", OpMSetIfAbsent: "msetnx", OpAppend: "append", OpSetRange: "setrange", OpIncrByFloat: "incrbyfloat",
-	OpSetExpired: "set", OpCopy: "copy", OpRename: "rename", OpEffects: "eval", OpStoreScript: "script", OpFlushScripts: "script",
+	OpSetBit: "setbit", OpSetExpired: "set", OpCopy: "copy", OpRename: "rename", OpEffects: "eval", OpStoreScript: "script", OpFlushScripts: "script",
 	OpExpireHold: "hold-expired", OpExpireKeys: "expired", OpFeedStart: "start",
 	OpMoveStep: "move", OpSlotsOut: "slots-out", OpSlotsIn: "slots-in", OpSlotsReset: "slots-reset",
 }

@@ -98,6 +98,14 @@ func (s *State) executeMSetIfAbsent(command *Command) Result {
 	return s.executeMSet(command)
 }
 
+// copyPadded returns a copy of stored, extended with zeros to minSize. It is valid until the next command.
+func (s *State) copyPadded(stored []byte, minSize int) []byte {
+	value := append(s.previousValue[:0], stored...)
+	value = append(value, make([]byte, max(minSize-len(value), 0))...)
+	s.previousValue, s.copiedSize = value, s.copiedSize+len(value)
+	return value
+}
+
 // executeSetRange also executes OpAppend. Like SET with KEEPTTL, it starts a new balance.
 func (s *State) executeSetRange(command *Command) Result {
 	lookup, part, offset := s.keys.findKey(command.Keys[0]), command.Values[0], command.Amount
@@ -115,10 +123,8 @@ func (s *State) executeSetRange(command *Command) Result {
 	case lookup.hasOpenHolds():
 		return Result{Kind: ResultHeld}
 	}
-	value := append(s.previousValue[:0], stored...)
-	value = append(value, make([]byte, max(int(offset)+len(part)-len(value), 0))...)
+	value := s.copyPadded(stored, int(offset)+len(part))
 	copy(value[offset:], part)
-	s.previousValue, s.copiedSize = value, s.copiedSize+len(value)
 	s.putKey(&lookup, command.Keys[0], &keyContents{value: value, expiry: expiry})
 	return newIntegerResult(int64(len(value)))
 }
