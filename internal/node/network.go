@@ -32,8 +32,8 @@ type network struct {
 	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
 	hasHeardLeader bool
 
-	// message and payload are reused for every Raft message.
-	message raft.Message
+	// decoder and payload are reused for every Raft message.
+	decoder raft.MessageDecoder
 	payload []byte
 
 	invalidFrameCount uint64
@@ -150,15 +150,16 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 }
 
 func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
-	if err := raft.DecodeMessage(payload, &n.message, n.transport.GetVersion(peer)); err != nil {
+	message, err := n.decoder.DecodeMessage(payload, n.transport.GetVersion(peer))
+	if err != nil {
 		return err
 	}
-	if self := n.node.self.ID; n.message.From != peer || n.message.To != self {
-		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", n.message.From, n.message.To, peer, self)
+	if self := n.node.self.ID; message.From != peer || message.To != self {
+		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", message.From, message.To, peer, self)
 	}
-	if n.message.Type == raft.MessageAppend {
+	if message.Type == raft.MessageAppend {
 		n.hasHeardLeader = true
 	}
-	n.node.replica.ReceiveMessage(&n.message)
+	n.node.replica.ReceiveMessage(message)
 	return nil
 }

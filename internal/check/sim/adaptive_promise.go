@@ -109,7 +109,9 @@ func (i *faultGenerator) cutAsPromiseShrinks(_ *node, _ time.Duration) bool {
 		return false
 	}
 	isShort := false
-	i.observeAppends(leader, func(message *raft.Message, _ []byte) { isShort = message.RequestedPromise < message.Duration/4 }, func() {
+	i.observeAppends(leader, func(message *raft.Message, _ []byte) {
+		isShort = message.Append.RequestedPromise < message.Append.MaxPromise/4
+	}, func() {
 		i.runUntil(i.scaleTimeout(0.7), func() bool { return isShort })
 	})
 	i.partitionSide([]*node{leader}, i.scaleTimeout(0.5))

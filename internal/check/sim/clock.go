@@ -71,7 +71,7 @@ func (c *nodeClock) isStopped() bool { return max(c.raw.baseTime, c.boot.baseTim
 
 // recordDelivery is called when a message of the clock's node is received.
 func (c *nodeClock) recordDelivery(message *raft.Message) {
-	if message.Type == raft.MessageAppendResponse && message.Term >= c.gainTerm && message.SenderTime >= c.gainEnd {
+	if message.Type == raft.MessageAppendResponse && message.Term >= c.gainTerm && message.AppendResponse.SenderTime >= c.gainEnd {
 		c.gainTerm = 0
 	}
 }

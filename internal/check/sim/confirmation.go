@@ -29,11 +29,20 @@ type unaffectedKeys struct {
 
 // checkCommitReport observes a message that n sends.
 func (c *cluster) checkCommitReport(n *node, message *raft.Message) {
-	if max(message.CommitAck, message.LeaderAck.Index, message.Confirmed) > c.confirmation.commitAcks[n.id] {
+	var acknowledged raft.Index
+	switch message.Type {
+	case raft.MessageAppend:
+		acknowledged = max(message.Append.LeaderAck.Index, message.Append.Confirmed)
+	case raft.MessageAppendResponse:
+		acknowledged = message.AppendResponse.CommitAck
+	case raft.MessageQuery, raft.MessageQueryResponse:
+		acknowledged = max(message.Report.CommitAck, message.Report.LeaderAck.Index, message.Report.Confirmed)
+	}
+	if acknowledged > c.confirmation.commitAcks[n.id] {
 		c.recordCommitAck(n)
 	}
-	if message.Type == raft.MessageQueryResponse && message.Committed.Term > message.Term {
-		c.reportViolation(CheckConfirmation, "%v is in term %d, whose leader may overwrite its committed entry %+v", n, message.Term, message.Committed)
+	if message.Type == raft.MessageQueryResponse && message.Report.Committed.Term > message.Term {
+		c.reportViolation(CheckConfirmation, "%v is in term %d, whose leader may overwrite its committed entry %+v", n, message.Term, message.Report.Committed)
 	}
 }
 

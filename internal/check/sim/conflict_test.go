@@ -83,7 +83,7 @@ func TestCopyOfDivergedLeaderDoesNotOutvoteIntactNode(t *testing.T) {
 
 func TestConvergenceWaitsForTheEndOfASuspectedRollback(t *testing.T) {
 	t.Parallel()
-	suspicionCount := 0
+	suspectedRollbackCount := 0
 	runOnConvergedShard(t, func(s *settings) { s.NodeCount = 3 }, func(d *divergence) {
 		target := d.followers[0]
 		image := target.disk.CaptureImage(dataDirectory)
@@ -93,10 +93,10 @@ func TestConvergenceWaitsForTheEndOfASuspectedRollback(t *testing.T) {
 		target.disk.RestoreCopy(dataDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
 		target.isDamaged = true
 		if d.runUntil(d.scaleTimeout(1), target.isLoaded) && target.process.replica.GetStatus().IsRollbackSuspected {
-			suspicionCount++
+			suspectedRollbackCount++
 		}
 		d.checkConvergence()
 		require.False(t, target.process.replica.GetStatus().IsRollbackSuspected, "seed %d", d.seed)
 	})
-	require.Positive(t, suspicionCount)
+	require.Positive(t, suspectedRollbackCount)
 }

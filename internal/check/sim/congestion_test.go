@@ -24,7 +24,7 @@ func TestLeaderReleasesAlthoughEachReconnectionConfirmsARound(t *testing.T) {
 				return true
 			case len(message.Entries) == 0:
 				return false
-			case message.Position.Index != message.Match || (c.now-startTime)%reconnectionPeriod < 2*c.settings.Timing.HeartbeatInterval:
+			case message.Type != raft.MessageAppend || message.Append.Previous.Index != message.Append.Match || (c.now-startTime)%reconnectionPeriod < 2*c.settings.Timing.HeartbeatInterval:
 				return true
 			}
 			truncated, peer, remaining := *message, message.To, reconnectionPeriod-(c.now-startTime)%reconnectionPeriod

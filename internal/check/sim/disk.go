@@ -23,7 +23,7 @@ type diskJobs struct {
 // Run implements storage.Executor. Each job has its own latency, so jobs finish in any order,
 // and the event loop may run between a job and its completion.
 func (p *process) Run(work func() error, done func(error)) {
-	if p.decoded.Type == raft.MessageSnapshot && p.decoded.IsLast {
+	if p.decoded.Type == raft.MessageSnapshot && p.decoded.Snapshot.IsLast {
 		p.runInstallJob(work, done)
 	} else {
 		p.runJob(0, work, done)

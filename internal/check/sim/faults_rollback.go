@@ -89,14 +89,14 @@ func (i *faultGenerator) newHolderCut(target *node, isCut *bool) func(*raft.Mess
 	var probePosition raft.Position
 	return func(message *raft.Message, _ []byte) bool {
 		if message.Type == raft.MessageProbe && message.From == target.id {
-			probeNonce, probePosition = message.Nonce, message.Position
+			probeNonce, probePosition = message.Probe.Nonce, message.Probe.Last
 		}
-		isAnswer := message.Type == raft.MessageProbeResponse && message.To == target.id && message.Nonce == probeNonce
+		isAnswer := message.Type == raft.MessageProbeResponse && message.To == target.id && message.ProbeResponse.Nonce == probeNonce
 		if *isCut || !isAnswer || message.Term < minTerm {
 			return false
 		}
-		protectedIndex := message.Committed.Index
-		if count := len(message.Entries); count > 0 && message.Previous == probePosition && message.Entries[count-1].Term >= minTerm {
+		protectedIndex := message.ProbeResponse.Committed.Index
+		if count := len(message.Entries); count > 0 && message.ProbeResponse.Previous == probePosition && message.Entries[count-1].Term >= minTerm {
 			protectedIndex = max(protectedIndex, message.Entries[count-1].Index)
 		}
 		if protectedIndex < minIndex {

@@ -6,8 +6,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// drawFounderVersions gives the founders of some runs a build without the newest feature version.
-func (c *cluster) drawFounderVersions() {
+// drawInitialMemberVersions gives the initial members of some runs a build without the newest feature version.
+func (c *cluster) drawInitialMemberVersions() {
 	if c.random.drawBool(0.2) {
 		for _, n := range c.nodes {
 			n.hasOlderBuild = c.random.drawBool(0.5)

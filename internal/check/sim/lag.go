@@ -45,13 +45,13 @@ func (c *cluster) measureCopyUnderLag(minority []*node) *time.Duration {
 	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
 		sender, receiver := c.nodes[message.From-1], c.nodes[message.To-1]
 		mayDelayQuorum := slices.Contains(minority, sender) || !slices.Contains(minority, receiver)
-		if message.Type == raft.MessageSnapshot && mayDelayQuorum && c.now < sender.laggingUntil && message.Sequence >= sentCounts[message.To] {
+		if message.Type == raft.MessageSnapshot && mayDelayQuorum && c.now < sender.laggingUntil && message.Snapshot.Sequence >= sentCounts[message.To] {
 			endTime := c.now + maxRoundTripLagCount*sender.loopLag
 			if len(sentCounts) == 0 {
 				total += setupRoundTripCount * maxRoundTripLagCount * sender.loopLag
 			}
 			total += endTime - max(c.now, countedUntil)
-			sentCounts[message.To], countedUntil = message.Sequence+1, endTime
+			sentCounts[message.To], countedUntil = message.Snapshot.Sequence+1, endTime
 		}
 		return false
 	}

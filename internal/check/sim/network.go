@@ -65,13 +65,13 @@ func (n *node) Send(message *raft.Message) {
 	c.checkServiceClaims(n, message)
 	c.checkSharedReads(n.process)
 	n.maxSentTerm = max(n.maxSentTerm, message.Term)
-	n.maxSentIndex = max(n.maxSentIndex, message.Match, message.Position.Index+raft.Index(len(message.Entries)))
-	if message.Type == raft.MessageSnapshot && message.Sequence > 1 {
+	n.maxSentIndex = max(n.maxSentIndex, findMaxIndex(message))
+	if message.Type == raft.MessageSnapshot && message.Snapshot.Sequence > 1 {
 		c.countPath(pathSnapshotOfSeveralChunks)
 	}
 	route := &c.links[n.id][message.To]
 	// A receiver drops a message that it cannot decode.
-	if c.isMessageLost(route, message) || isDamaged && raft.DecodeMessage(c.buffer, new(raft.Message), raft.NewestProtocolVersion) != nil {
+	if c.isMessageLost(route, message) || isDamaged && !isDecodable(c.buffer) {
 		if c.options.Trace != nil {
 			c.writeTrace("lost %v", message)
 		}
@@ -94,6 +94,23 @@ func (n *node) Send(message *raft.Message) {
 	if c.now < route.unreliableUntil && c.random.drawBool(route.duplicationProbability) {
 		c.transmitMessage(route, c.nodes[message.To-1], encoded)
 	}
+}
+
+// findMaxIndex returns the highest index that message shows to exist in a log.
+func findMaxIndex(message *raft.Message) raft.Index {
+	index := message.GetPosition().Index + raft.Index(len(message.Entries))
+	switch message.Type {
+	case raft.MessageAppend:
+		return max(index, message.Append.Match)
+	case raft.MessageAppendResponse:
+		return max(index, message.AppendResponse.Match)
+	}
+	return index
+}
+
+func isDecodable(encoded []byte) bool {
+	_, err := new(raft.MessageDecoder).DecodeMessage(encoded, raft.NewestProtocolVersion)
+	return err == nil
 }
 
 func (c *cluster) isMessageLost(route *link, message *raft.Message) bool {

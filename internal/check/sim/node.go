@@ -82,6 +82,7 @@ type process struct {
 	copyDetector *copycheck.Detector
 	inbox        []input
 	decoded      raft.Message
+	decoder      raft.MessageDecoder
 	// wakeTime ends the sleep of the event loop. Nothing runs before busyUntil and pausedUntil.
 	wakeTime, busyUntil, pausedUntil time.Duration
 	// failure is the argument of OnFatal.
@@ -316,9 +317,11 @@ func (p *process) handleInputs() {
 			next.run()
 			continue
 		}
-		if err := raft.DecodeMessage(next.message, &p.decoded, raft.NewestProtocolVersion); err != nil {
+		message, err := p.decoder.DecodeMessage(next.message, raft.NewestProtocolVersion)
+		if err != nil {
 			c.reportViolation(CheckProcessFailure, "%v cannot decode a message: %v", p.node, err)
 		}
+		p.decoded = *message
 		if c.options.Trace != nil {
 			c.writeTrace("%v", &p.decoded)
 		}

@@ -83,7 +83,7 @@ func Run(seed uint64, options Options) Result {
 	var result Result
 	result.Violation = c.catchViolation(func() {
 		c.writeTrace("%+v", c.settings)
-		c.drawFounderVersions()
+		c.drawInitialMemberVersions()
 		c.initializeShard()
 		faults := newFaultGenerator(c)
 		faults.injectFaults()

@@ -174,14 +174,14 @@ func (n *node) receiveMessage(message raft.Message) {
 // with the whole committed log. It prints the responses instead of delivering them.
 func (s *script) requestVote(n *node, a arguments) {
 	last := s.committed[len(s.committed)-1]
-	request := raft.Message{From: s.parseNodes(a.options["candidate"])[0].id, Position: raft.Position{Index: last.Index, Term: last.Term}}
-	request.Precedence = math.MaxUint8
+	request := raft.Message{From: s.parseNodes(a.options["candidate"])[0].id}
+	request.Vote = &raft.VoteRequest{Last: raft.Position{Index: last.Index, Term: last.Term}, Precedence: math.MaxUint8}
 	var isAnswered bool
 	s.interceptMessage = func(message *raft.Message, encoded []byte) bool {
 		if isAnswered || message.From != n.id || message.To != request.From || message.Type != request.Type+1 {
 			return s.applyRules(message, encoded)
 		}
-		s.printLine("%v %v granted=%t term=%d", n, message.Type, !message.IsRejected, message.Term)
+		s.printLine("%v %v granted=%t term=%d", n, message.Type, !message.VoteResponse.IsRejected, message.Term)
 		isAnswered = true
 		return true
 	}
@@ -195,7 +195,10 @@ func (s *script) requestVote(n *node, a arguments) {
 
 // raiseTerm makes n store a higher term, through a refusal that carries it.
 func (s *script) raiseTerm(n *node, a arguments) {
-	n.receiveMessage(raft.Message{Type: raft.MessageVoteResponse, From: n.id%5 + 1, Term: raft.Term(s.parseInteger(a.positional[0])), IsRejected: true})
+	n.receiveMessage(raft.Message{
+		Type: raft.MessageVoteResponse, From: n.id%5 + 1, Term: raft.Term(s.parseInteger(a.positional[0])),
+		VoteResponse: &raft.VoteResponse{IsRejected: true},
+	})
 	s.runFor(3 * s.settings.DiskLatency)
 }
 

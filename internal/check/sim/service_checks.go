@@ -55,12 +55,12 @@ func (c *cluster) checkServiceMessage(n *node, message *grant.Message) {
 func (c *cluster) checkServiceClaims(n *node, message *raft.Message) {
 	switch claims := &n.process.claims; message.Type {
 	case raft.MessageProbe, raft.MessageProbeResponse, raft.MessagePreVote, raft.MessageVote:
-		if message.Position.IsBefore(claims.synced) {
-			c.reportViolation(CheckDurability, "the log of %v ends at %+v, but its service has acknowledged %+v", n, message.Position, claims.synced)
+		if message.GetPosition().IsBefore(claims.synced) {
+			c.reportViolation(CheckDurability, "the log of %v ends at %+v, but its service has acknowledged %+v", n, message.GetPosition(), claims.synced)
 		}
 	case raft.MessageQueryResponse:
-		if message.Committed.Index < claims.commitAck {
-			c.reportViolation(CheckConfirmation, "%v answers with commit %d, but its service has acknowledged commit %d", n, message.Committed.Index, claims.commitAck)
+		if message.Report.Committed.Index < claims.commitAck {
+			c.reportViolation(CheckConfirmation, "%v answers with commit %d, but its service has acknowledged commit %d", n, message.Report.Committed.Index, claims.commitAck)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (c *Core) attachCommitSummary(message *Message) {
 			return
 		}
 	case MessageAppendResponse:
-		if !message.IsRejected && message.Match > 0 {
+		if !message.AppendResponse.IsRejected && message.AppendResponse.Match > 0 {
 			return
 		}
 	case MessagePing, MessagePingResponse:

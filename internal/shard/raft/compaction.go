@@ -23,7 +23,7 @@ const (
 // that are kept for followers. The caller must have sent the messages of the last TakeMessages.
 func (c *Core) CompactLog(retainedSize, snapshotSize int) {
 	// Messages share their entries with the log.
-	if len(c.outbox) > 0 {
+	if len(c.outbox.messages) > 0 {
 		return
 	}
 	log := &c.log
@@ -38,10 +38,7 @@ func (c *Core) CompactLog(retainedSize, snapshotSize int) {
 	}
 	if index > log.base.Index {
 		log.dropEntriesUpTo(index)
-		// A sent message may refer to an array that the log has outgrown, which would keep all its entries alive.
-		for i, sent := 0, c.outbox[:cap(c.outbox)]; i < len(sent); i++ {
-			sent[i].Entries = nil
-		}
+		c.outbox.dropSentEntries()
 	}
 }
 
@@ -89,8 +86,8 @@ const BusySequence = math.MaxInt64
 
 func (c *Core) handleSnapshotResponse(message *Message) {
 	switch {
-	case c.leader == nil || message.Term != c.state.Term || message.IsRejected:
-	case message.Sequence == BusySequence:
+	case c.leader == nil || message.Term != c.state.Term || message.SnapshotResponse.IsRejected:
+	case message.SnapshotResponse.Sequence == BusySequence:
 		c.ReportSnapshotActivity(message.From)
 	default:
 		c.recordProgress(message.From)

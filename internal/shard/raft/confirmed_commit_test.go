@@ -22,10 +22,8 @@ func TestCommitAckRequiresDurableTermOfCommit(t *testing.T) {
 			state, now := HardState{Term: 2}, clock.Reading{}
 			core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: NewDefaultTiming()}, state, now)
 			core.RestoreState(now, state, SnapshotMetadata{}, []Entry{{Index: 1, Term: 1}}, 0)
-			sent := Message{Type: MessageQuery, From: 2, To: 1, Term: 4, Committed: Position{Index: 1, Term: 1}, CommitTerm: test.commitTerm}
-			var received Message
-			require.NoError(t, DecodeMessage(AppendMessage(nil, &sent, NewestProtocolVersion), &received, NewestProtocolVersion))
-			core.HandleMessage(now, &received)
+			sent := Message{Type: MessageQuery, From: 2, To: 1, Term: 4, Report: &CommitReport{Committed: Position{Index: 1, Term: 1}, CommitTerm: test.commitTerm}}
+			core.HandleMessage(now, transcodeMessage(t, &sent))
 			require.Equal(t, Index(1), core.log.commit)
 			require.Equal(t, test.expectedAck, core.getCommitAck())
 

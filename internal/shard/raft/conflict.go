@@ -167,7 +167,7 @@ func (c *Core) refusePeer(id NodeID, term Term, position Position) {
 	}
 	if c.now.Raw >= peer.answerTime {
 		peer.answerTime = c.now.Raw.Add(c.scaleTimeout(contactWindowDivisor))
-		c.sendMessage(Message{Type: MessageProbe, To: id, Position: c.log.getLastPosition()})
+		c.sendMessage(Message{Type: MessageProbe, To: id, Probe: &Probe{Last: c.log.getLastPosition()}})
 	}
 	if isNew {
 		c.emitEvent(EventCommitConflict, id)

@@ -38,10 +38,11 @@ func TestFollowerAcknowledgesNoEntryThatItLacks(t *testing.T) {
 	network.runScript("hold 2 all")
 	common := leader.log.getPosition(leader.leader.firstIndex - 1)
 	network.deliverMessage(&Message{
-		Type: MessageAppend, From: leader.config.ID, To: 2, Term: leader.state.Term, Round: 1, Duration: network.timing.ElectionTimeout, Position: common,
+		Type: MessageAppend, From: leader.config.ID, To: 2, Term: leader.state.Term,
+		Append: &Append{Round: 1, MaxPromise: network.timing.ElectionTimeout, Previous: common},
 	})
 	network.runUntilIdle()
-	response := network.held[slices.IndexFunc(network.held, func(message Message) bool { return message.Type == MessageAppendResponse })]
+	response := network.held[slices.IndexFunc(network.held, func(message Message) bool { return message.Type == MessageAppendResponse })].AppendResponse
 	require.Equal(t, common.Index, max(response.Match, response.Received, response.CommitAck))
 }
 
@@ -78,7 +79,10 @@ func TestLeaderWithoutSummaryChangesNoTerm(t *testing.T) {
 	holder := network.nodes[0].core
 	expected := holder.state.Term
 	for _, index := range []Index{leader.leader.firstIndex, leader.leader.firstIndex - 1} {
-		network.deliverMessage(&Message{Type: MessageAppend, From: leader.config.ID, To: 1, Term: leader.state.Term, Round: 1, Position: leader.log.getPosition(index)})
+		network.deliverMessage(&Message{
+			Type: MessageAppend, From: leader.config.ID, To: 1, Term: leader.state.Term,
+			Append: &Append{Round: 1, Previous: leader.log.getPosition(index)},
+		})
 		require.Equal(t, expected, holder.state.Term)
 		require.ErrorIs(t, holder.CheckConflict(), ErrConflict)
 	}
@@ -126,11 +130,12 @@ func TestPeerMessagesDoNotTruncateCommit(t *testing.T) {
 			expected := core.log.getLastPosition()
 			previous, other := core.log.getPosition(expected.Index-1), Position{Index: expected.Index, Term: 2}
 			message := Message{
-				Type: messageType, From: 2, To: 3, Term: 2, Nonce: core.nonce, Position: other, Previous: previous,
-				Generation: PendingGeneration, Entries: []Entry{{Index: other.Index, Term: other.Term}},
+				Type: messageType, From: 2, To: 3, Term: 2, Generation: PendingGeneration, Entries: []Entry{{Index: other.Index, Term: other.Term}},
 			}
 			if messageType == MessageQuery {
-				message.Position, message.Committed = previous, other
+				message.Report = &CommitReport{Nonce: core.nonce, Previous: previous, Committed: other}
+			} else {
+				message.ProbeResponse = &ProbeResponse{Nonce: core.nonce, Previous: previous, Last: other}
 			}
 			network.deliverMessage(&message)
 			require.Equal(t, expected, core.log.getLastPosition())

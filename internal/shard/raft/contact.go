@@ -57,11 +57,6 @@ func (c *Core) advanceContact() clock.Instant {
 	return c.probePeers()
 }
 
-// setProbeTime stores the send time of a probe, which its answer echoes, in RequestTerm.
-func (m *Message) setProbeTime(sendTime clock.Instant) { m.RequestTerm = Term(max(sendTime, 0)) }
-
-func (m *Message) getProbeTime() clock.Instant { return clock.Instant(m.RequestTerm) }
-
 // probePeers sends the probes if they are due, and returns when they next are.
 func (c *Core) probePeers() clock.Instant {
 	state := &c.contact
@@ -69,9 +64,7 @@ func (c *Core) probePeers() clock.Instant {
 	if c.now.Raw >= state.probeTime {
 		state.probeTime = c.now.Raw.Add(c.scaleCurrentTimeout(4 * contactWindowDivisor))
 		for _, peer := range c.listProbedPeers() {
-			probe := c.newProbe(peer)
-			probe.setProbeTime(c.now.Raw)
-			c.sendMessage(probe)
+			c.sendMessage(Message{Type: MessageProbe, To: peer, Probe: c.newProbe(peer)})
 		}
 	}
 	return state.probeTime

@@ -92,7 +92,7 @@ type Core struct {
 	// keptLease is set only by the planted defect LeaseKeptOnRelease.
 	keptLease lease
 
-	outbox []Message
+	outbox outbox
 	// disclosedCommit is the commit index when the last message was queued.
 	disclosedCommit Index
 }
@@ -192,7 +192,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	case MessageVoteResponse:
 		c.handleVoteResponse(message)
 	case MessageRelease:
-		c.sendMessage(Message{Type: MessageReleaseResponse, To: message.From, RequestTerm: message.Release.Term})
+		c.sendMessage(Message{Type: MessageReleaseResponse, To: message.From, ReleaseResponse: &ReleaseResponse{ReleasedTerm: message.Release.Term}})
 	case MessageProbe:
 		c.handleProbe(message)
 	case MessageProbeResponse:
@@ -250,11 +250,7 @@ func (c *Core) ReportConnected(peer NodeID) {
 }
 
 // TakeMessages returns the messages to send. They are valid until the next call to the Core.
-func (c *Core) TakeMessages() []Message {
-	messages := c.outbox
-	c.outbox = c.outbox[:0]
-	return messages
-}
+func (c *Core) TakeMessages() []Message { return c.outbox.takeMessages() }
 
 // TakeWrite returns the next batch for stable storage, if there is one and none is in flight.
 // The batch is valid until the next call to the Core.
@@ -304,7 +300,7 @@ func (c *Core) sendMessage(message Message) {
 	c.disclosedCommit = c.log.commit
 	if c.IsPermitted(&message) && (!c.hasConflict() || message.Type == MessageRelease || message.Type == MessageProbe) {
 		c.attachCommitSummary(&message)
-		c.outbox = append(c.outbox, message)
+		c.outbox.messages = append(c.outbox.messages, message)
 	}
 }
 

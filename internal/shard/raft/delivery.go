@@ -20,7 +20,7 @@ func (c *Core) admitDelivery(peer NodeID, reached Position) bool {
 	if !found || !reached.IsBefore(delivery.last) || c.now.Raw.Sub(delivery.sendTime) >= c.scaleTimeout(1) {
 		return true
 	}
-	c.sendMessage(Message{Type: MessagePing, To: peer, Nonce: delivery.nonce})
+	c.sendMessage(Message{Type: MessagePing, To: peer, Ping: &Ping{Nonce: delivery.nonce}})
 	return false
 }
 
@@ -36,13 +36,13 @@ func (c *Core) sendDelivery(message Message) {
 	state.deliveryCount++
 	nonce := uint64(checkKindDelivery)<<checkKindShift | state.deliveryCount
 	state.deliveries[message.To] = entryDelivery{logSuffix{entries: message.Entries}.getLastPosition(), c.now.Raw, nonce}
-	c.sendMessage(Message{Type: MessagePing, To: message.To, Nonce: nonce})
+	c.sendMessage(Message{Type: MessagePing, To: message.To, Ping: &Ping{Nonce: nonce}})
 }
 
 func (c *Core) handleDeliveryPing(message *Message) {
 	if message.Type == MessagePing {
-		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Nonce: message.Nonce})
-	} else if c.contact.deliveries[message.From].nonce == message.Nonce {
+		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Ping: &Ping{Nonce: message.Ping.Nonce}})
+	} else if c.contact.deliveries[message.From].nonce == message.Ping.Nonce {
 		delete(c.contact.deliveries, message.From)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func TestEntriesAreRepeatedOnlyAfterTheirPingIsEchoed(t *testing.T) {
 	for name, request := range map[string]Message{
-		"query": {Type: MessageQuery, Query: 1}, "requested copy": {Type: MessageProbe, RequestsEntries: true}, "relayed copy": {Type: MessageProbe},
+		"query": {Type: MessageQuery, Report: &CommitReport{Query: 1}}, "requested copy": {Type: MessageProbe, Probe: &Probe{RequestsEntries: true}}, "relayed copy": {Type: MessageProbe, Probe: &Probe{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := createQueryNetwork(t, 3)
@@ -31,7 +31,7 @@ func TestEntriesAreRepeatedOnlyAfterTheirPingIsEchoed(t *testing.T) {
 				}
 				isPing := func(message Message) bool { return message.Type == MessagePing }
 				require.Len(t, slices.DeleteFunc(slices.Clone(sent), func(message Message) bool { return len(message.Entries) == 0 }), 1)
-				network.deliverMessage(&Message{Type: MessagePingResponse, From: 3, To: 2, Nonce: sent[slices.IndexFunc(sent, isPing)].Nonce})
+				network.deliverMessage(&Message{Type: MessagePingResponse, From: 3, To: 2, Ping: sent[slices.IndexFunc(sent, isPing)].Ping})
 			}
 		})
 	}
@@ -55,7 +55,7 @@ func TestLostPingIsRepeatedAndEntriesFollowAfterAnElectionTimeout(t *testing.T) 
 		network.runScript("advance " + holder.config.Timing.ElectionTimeout.String())
 		relayCount, pingCount := 0, 0
 		for range 5 {
-			network.deliverMessage(&Message{Type: MessageQuery, From: 3, To: 2, Term: holder.state.Term, Query: 1})
+			network.deliverMessage(&Message{Type: MessageQuery, From: 3, To: 2, Term: holder.state.Term, Report: &CommitReport{Query: 1}})
 			for _, message := range holder.TakeMessages() {
 				relayCount += min(1, len(message.Entries))
 				if message.Type == MessagePing {

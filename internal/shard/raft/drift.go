@@ -38,7 +38,7 @@ func (c *Core) isFollowerClockSlow(follower *progress) bool {
 	return 1+follower.drift.drift < 1/c.config.Timing.computeMaxRateRatio()
 }
 
-func (c *Core) measureDrift(follower *progress, response *Message) {
+func (c *Core) measureDrift(follower *progress, response *AppendResponse) {
 	sendTime, found := c.leader.findSendTime(response.Round)
 	if !found {
 		return

@@ -92,7 +92,7 @@ func (c *Core) sendChecks() {
 		// Each check causes an answer from every voter. Several per round trip would keep a congested link full.
 		resendInterval := max(c.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, c.scaleCurrentTimeout(checkIntervalDivisor)))
 		check.sendTime = c.now.Raw.Add(resendInterval)
-		c.sendMessage(Message{Type: MessagePing, To: follower.id, Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()})
+		c.sendMessage(Message{Type: MessagePing, To: follower.id, Ping: &Ping{Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()}})
 	}
 }
 
@@ -106,7 +106,7 @@ func (c *Core) handleCheck(message *Message, nonce checkNonce) {
 		c.recordCheckAnswer(message.From, nonce)
 	case nonce.kind == checkKindRelayed && c.follower.leader != None:
 		nonce.kind, nonce.voter = checkKindDirect, message.From
-		c.sendMessage(Message{Type: MessagePingResponse, To: c.follower.leader, Nonce: nonce.encodeNonce()})
+		c.sendMessage(Message{Type: MessagePingResponse, To: c.follower.leader, Ping: &Ping{Nonce: nonce.encodeNonce()}})
 	}
 }
 
@@ -118,13 +118,13 @@ func (c *Core) acceptCheck(requester NodeID, nonce checkNonce) {
 		}
 		for _, member := range c.log.getMembership() {
 			if member.ID != c.config.ID && !member.IsLearner {
-				c.sendMessage(Message{Type: MessagePing, To: member.ID, Nonce: checkNonce{kind: checkKindRelayed, sendTime: nonce.sendTime}.encodeNonce()})
+				c.sendMessage(Message{Type: MessagePing, To: member.ID, Ping: &Ping{Nonce: checkNonce{kind: checkKindRelayed, sendTime: nonce.sendTime}.encodeNonce()}})
 			}
 		}
 		nonce.voter = c.config.ID
 	}
 	answers := slices.DeleteFunc(c.ping.checkAnswers, func(answer Message) bool { return answer.To == requester })
-	answers = append(answers, Message{Type: MessagePingResponse, To: requester, Nonce: nonce.encodeNonce()})
+	answers = append(answers, Message{Type: MessagePingResponse, To: requester, Ping: &Ping{Nonce: nonce.encodeNonce()}})
 	c.ping.checkAnswers = answers
 }
 

@@ -94,28 +94,29 @@ func (c *Core) sendVoteRequests() {
 			continue
 		}
 		if requestsVotes && !state.votes.containsNode(member.ID) {
-			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: state.precedence})
+			c.sendMessage(Message{Type: MessageVote, To: member.ID, Vote: &VoteRequest{Last: c.log.getLastPosition(), Precedence: state.precedence}})
 		}
 		if state.isPreVoting {
-			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: own.precedence})
+			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Vote: &VoteRequest{Last: c.log.getLastPosition(), Precedence: own.precedence}})
 		}
 	}
 }
 
 func (c *Core) handlePreVoteResponse(message *Message) {
-	if !c.election.isPreVoting || message.RequestTerm != c.state.Term {
+	if !c.election.isPreVoting || message.VoteResponse.RequestTerm != c.state.Term {
 		return
 	}
-	if message.IsRejected {
+	if message.VoteResponse.IsRejected {
 		c.election.preVotes.removeNode(message.From)
 	} else {
 		c.election.preVotes.addNode(message.From, c.now.Raw)
-		c.election.termGap = max(c.election.termGap, Term(message.Nonce))
+		c.election.termGap = max(c.election.termGap, message.VoteResponse.TermGap)
 	}
 }
 
 func (c *Core) handleVoteResponse(message *Message) {
-	if c.election.isCandidate && !message.IsRejected && message.RequestTerm == c.state.Term && message.Position == c.log.getLastPosition() {
+	response := message.VoteResponse
+	if c.election.isCandidate && !response.IsRejected && response.RequestTerm == c.state.Term && response.Last == c.log.getLastPosition() {
 		c.election.votes.addNode(message.From, c.now.Raw)
 	}
 }

@@ -81,12 +81,13 @@ func (c *Core) canSupportRequesters() bool {
 
 // recordSupport notes whether the sender of answer could vote for this node once its timeouts have passed.
 func (c *Core) recordSupport(answer *Message) {
+	response := answer.ProbeResponse
 	if c.election.peerLogs == nil {
 		c.election.peerLogs = map[NodeID]Position{}
 	}
-	c.election.peerLogs[answer.From] = answer.Position
-	isRefused := (answer.IsRejected && !defect.WipedNodeVotes) || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed))
-	roundTrip := c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw))
+	c.election.peerLogs[answer.From] = response.Last
+	isRefused := (response.IsRecovering && !defect.WipedNodeVotes) || response.CannotVote || c.log.getLastPosition().IsBefore(pickNewer(response.Last, response.Committed))
+	roundTrip := c.now.Raw.Sub(cmp.Or(response.SendTime, c.now.Raw))
 	c.setSignal(answer.From, signalCanVote, !isRefused)
 	c.setSignal(answer.From, signalCanVoteQuickly, !isRefused && roundTrip <= c.scaleCurrentTimeout(slowRoundTripDivisor))
 }
@@ -138,7 +139,7 @@ func (c *Core) isBlockedByFasterPeer() bool {
 // request.Term, in which this node has not voted. Any message may already have raised this node to that term.
 func (c *Core) isVoteReserved(request *Message) bool {
 	isVoteUnused := request.Term > c.state.Term || request.Term == c.state.Term && c.state.Vote == None
-	candidate := preVoteRequester{id: request.From, position: request.Position, precedence: request.Precedence}
+	candidate := preVoteRequester{id: request.From, position: request.Vote.Last, precedence: request.Vote.Precedence}
 	return isVoteUnused && c.election.firstRequester.requestTerm < request.Term && c.isBlockedByPeer(candidate)
 }
 

@@ -14,8 +14,8 @@ func TestNodeWithASuspectedRollbackSupportsNoRequester(t *testing.T) {
 		state := HardState{Term: 1, IsRollbackSuspected: isSuspected}
 		core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
 		core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
-		core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbe, From: 2, To: 1, Term: 1})
-		require.Equal(t, isSuspected, core.TakeMessages()[0].IsStalled)
+		core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbe, From: 2, To: 1, Term: 1, Probe: &Probe{}})
+		require.Equal(t, isSuspected, core.TakeMessages()[0].ProbeResponse.CannotVote)
 	}
 }
 
@@ -40,17 +40,17 @@ func exchangeRequest(core *Core, now clock.Reading, request Message) (response M
 func isGranted(core *Core, now clock.Reading, request Message) bool {
 	exchangeRequest(core, now, request)
 	response, found := exchangeRequest(core, now, request)
-	return found && !response.IsRejected
+	return found && !response.VoteResponse.IsRejected
 }
 
 // reportsSupport reports whether the answer to a probe says that core could vote.
 func reportsSupport(core *Core, now clock.Reading) bool {
-	response, found := exchangeRequest(core, now, Message{Type: MessageProbe, From: 2, Term: 1})
-	return found && !response.IsStalled
+	response, found := exchangeRequest(core, now, Message{Type: MessageProbe, From: 2, Term: 1, Probe: &Probe{}})
+	return found && !response.ProbeResponse.CannotVote
 }
 
 func newPreVote(requester preVoteRequester) Message {
-	return Message{Type: MessagePreVote, From: requester.id, Term: 2, Position: requester.position, Precedence: requester.precedence}
+	return Message{Type: MessagePreVote, From: requester.id, Term: 2, Vote: &VoteRequest{Last: requester.position, Precedence: requester.precedence}}
 }
 
 func TestOnlyAnElectableRequesterBlocksThoseAfterIt(t *testing.T) {
@@ -74,10 +74,10 @@ func TestOnlyAnElectableRequesterBlocksThoseAfterIt(t *testing.T) {
 }
 
 func TestVoteIsReservedForFirstRequesterWhateverMessageRaisesTheTerm(t *testing.T) {
-	preVote := Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence - 1}
+	preVote := Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Vote: &VoteRequest{Precedence: successorPrecedence - 1}}
 	laterPreVote := preVote
 	laterPreVote.Term = 2
-	response := Message{Type: MessagePreVoteResponse, From: 3, To: 1, Term: 2, RequestTerm: 1, IsRejected: true}
+	response := Message{Type: MessagePreVoteResponse, From: 3, To: 1, Term: 2, VoteResponse: &VoteResponse{RequestTerm: 1, IsRejected: true}}
 	for name, test := range map[string]struct {
 		messages     []Message
 		expectedVote NodeID
@@ -93,8 +93,8 @@ func TestVoteIsReservedForFirstRequesterWhateverMessageRaisesTheTerm(t *testing.
 			for _, message := range test.messages {
 				core.HandleMessage(now, &message)
 			}
-			require.Equal(t, test.expectedVote == 3, isGranted(core, now, Message{Type: MessageVote, From: 3, Term: 2, Precedence: preVote.Precedence - 1}))
-			require.Equal(t, test.expectedVote == None, isGranted(core, now, Message{Type: MessageVote, From: 2, Term: 2, Precedence: preVote.Precedence}))
+			require.Equal(t, test.expectedVote == 3, isGranted(core, now, Message{Type: MessageVote, From: 3, Term: 2, Vote: &VoteRequest{Precedence: preVote.Vote.Precedence - 1}}))
+			require.Equal(t, test.expectedVote == None, isGranted(core, now, Message{Type: MessageVote, From: 2, Term: 2, Vote: &VoteRequest{Precedence: preVote.Vote.Precedence}}))
 		})
 	}
 }
@@ -107,7 +107,7 @@ func newLeaderlessCore() (*Core, clock.Reading) {
 	instant := clock.Instant(0).Add(3 * core.config.Timing.ElectionTimeout)
 	now := clock.Reading{Raw: instant, Boot: instant}
 	for _, peer := range []NodeID{2, 3} {
-		core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1})
+		core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1, ProbeResponse: &ProbeResponse{}})
 	}
 	core.AdvanceTimers(now)
 	return core, now
@@ -115,7 +115,7 @@ func newLeaderlessCore() (*Core, clock.Reading) {
 
 func TestVoterThatWaitsOnStoppedClockSupportsNobody(t *testing.T) {
 	core, now := newLeaderlessCore()
-	exchangeRequest(core, now, Message{Type: MessageAppend, From: 3, Term: 1, Round: 1, Duration: time.Second})
+	exchangeRequest(core, now, Message{Type: MessageAppend, From: 3, Term: 1, Append: &Append{Round: 1, MaxPromise: time.Second}})
 	require.True(t, reportsSupport(core, now))
 	core.ReportClockState(true)
 	require.False(t, reportsSupport(core, now))
@@ -123,7 +123,7 @@ func TestVoterThatWaitsOnStoppedClockSupportsNobody(t *testing.T) {
 
 func TestVoterWithStoppedClockIsBlockedByNoRequester(t *testing.T) {
 	core, now := newLeaderlessCore()
-	core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence})
+	core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Vote: &VoteRequest{Precedence: successorPrecedence}})
 	core.ReportClockState(true)
 	core.AdvanceTimers(now)
 	require.True(t, reportsSupport(core, now))
@@ -141,13 +141,13 @@ func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
 		term := core.GetTerm()
 		for _, member := range core.log.getMembership()[1:] {
 			for _, age := range []time.Duration{0, roundTrip} {
-				answer := Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: term, Nonce: core.nonce}
-				answer.setProbeTime(now.Raw.Add(-age))
+				answer := Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: term, ProbeResponse: &ProbeResponse{Nonce: core.nonce}}
+				answer.ProbeResponse.SendTime = max(now.Raw.Add(-age), 0)
 				core.HandleMessage(now, &answer)
 			}
-			core.HandleMessage(now, &Message{Type: MessageVoteResponse, From: member.ID, To: 1, Term: term, RequestTerm: term})
+			core.HandleMessage(now, &Message{Type: MessageVoteResponse, From: member.ID, To: 1, Term: term, VoteResponse: &VoteResponse{RequestTerm: term}})
 		}
-		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: term, Precedence: successorPrecedence - 5})
+		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: term, Vote: &VoteRequest{Precedence: successorPrecedence - 5}})
 		core.AdvanceTimers(now)
 		require.Equal(t, expected, core.IsLeader(), "round trip %v", roundTrip)
 	}
@@ -162,8 +162,8 @@ func TestCandidateGrantsNoPreVoteWhileAReservedVoteMayArrive(t *testing.T) {
 		core.AdvanceTimers(now)
 		core.TakeMessages()
 		now.Raw = now.Raw.Add(elapsed)
-		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: core.GetTerm(), Precedence: successorPrecedence})
-		require.Equal(t, expected, !core.TakeMessages()[0].IsRejected, "elapsed %v", elapsed)
+		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: core.GetTerm(), Vote: &VoteRequest{Precedence: successorPrecedence}})
+		require.Equal(t, expected, !core.TakeMessages()[0].VoteResponse.IsRejected, "elapsed %v", elapsed)
 	}
 }
 
@@ -171,15 +171,15 @@ func TestVoterGrantsNoPreVoteForARoundTripAfterItsVoteIsSent(t *testing.T) {
 	const syncDuration = 900 * time.Millisecond
 	for elapsed, expected := range map[time.Duration]bool{1500 * time.Millisecond: false, 1700 * time.Millisecond: true} {
 		core, now := newLeaderlessCore()
-		core.HandleMessage(now, &Message{Type: MessageVote, From: 3, To: 1, Term: 2, Precedence: successorPrecedence - 1})
+		core.HandleMessage(now, &Message{Type: MessageVote, From: 3, To: 1, Term: 2, Vote: &VoteRequest{Precedence: successorPrecedence - 1}})
 		core.TakeWrite(now)
 		now.Raw = now.Raw.Add(syncDuration)
 		core.CompleteWrite()
 		core.AdvanceTimers(now)
 		core.TakeMessages()
 		now.Raw = now.Raw.Add(elapsed)
-		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 2, Precedence: successorPrecedence})
-		require.Equal(t, expected, !core.TakeMessages()[0].IsRejected, "elapsed %v", elapsed)
+		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 2, Vote: &VoteRequest{Precedence: successorPrecedence}})
+		require.Equal(t, expected, !core.TakeMessages()[0].VoteResponse.IsRejected, "elapsed %v", elapsed)
 	}
 }
 
@@ -187,8 +187,8 @@ func TestRequesterYieldsToAWorseRankIfItsFirstWriteWouldExceedAnElectionTimeout(
 	for roundTrip, expected := range map[time.Duration]bool{1600 * time.Millisecond: false, 1970 * time.Millisecond: true} {
 		core, now := newLeaderlessCore()
 		for _, peer := range []NodeID{2, 3} {
-			answer := Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1, Nonce: core.nonce}
-			answer.setProbeTime(now.Raw.Add(-roundTrip))
+			answer := Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1, ProbeResponse: &ProbeResponse{Nonce: core.nonce}}
+			answer.ProbeResponse.SendTime = max(now.Raw.Add(-roundTrip), 0)
 			core.HandleMessage(now, &answer)
 		}
 		lastRanked := newPreVote(preVoteRequester{id: 3, precedence: slowPrecedenceOffset})

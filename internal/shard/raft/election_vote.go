@@ -28,23 +28,23 @@ func (c *Core) getElectionDeadline() clock.Instant {
 }
 
 func newVoteResponse(request *Message, isGranted bool) Message {
-	return Message{Type: request.Type + 1, To: request.From, RequestTerm: request.Term, Position: request.Position, IsRejected: !isGranted}
+	return Message{Type: request.Type + 1, To: request.From, VoteResponse: &VoteResponse{RequestTerm: request.Term, Last: request.Vote.Last, IsRejected: !isGranted}}
 }
 
 func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
-	requester := preVoteRequester{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
+	requester := preVoteRequester{id: message.From, position: message.Vote.Last, precedence: message.Vote.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
 	c.recordRequester(requester)
-	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), c.getElectionDeadline())
+	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Vote.Last), c.getElectionDeadline())
 	canVote = canVote && !state.isSyncingVote && c.isFirstRequester(requester)
 	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleCurrentTimeout(1) {
 		// The periodic tests have stopped, because this node cannot be elected itself.
 		state.awaitsDiskTest = true
 	}
 	response := newVoteResponse(message, canVote && !state.awaitsDiskTest)
-	response.Nonce = uint64(c.getTermGap(message.Position))
+	response.VoteResponse.TermGap = c.getTermGap(message.Vote.Last)
 	c.sendMessage(response)
-	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
+	if c.countOwnVote() == 0 && message.Vote.Last.IsBefore(c.log.getLastPosition()) {
 		state.isBlockingCandidate = true
 	}
 }
@@ -63,7 +63,7 @@ func (c *Core) handleVote(message *Message) {
 		c.adoptTerm(message.Term)
 	}
 	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)
-	if !isVoteAvailable || c.now.Raw < c.getVoteTime(message.Position) {
+	if !isVoteAvailable || c.now.Raw < c.getVoteTime(message.Vote.Last) {
 		c.sendMessage(newVoteResponse(message, false))
 		return
 	}

@@ -75,9 +75,9 @@ func (c *Core) CheckFeatureSupport() error {
 
 // acceptLeaderVersion reports whether this build can follow the sender of an append.
 func (c *Core) acceptLeaderVersion(message *Message) bool {
-	isSupported := message.FeatureVersion <= c.config.FeatureVersion
+	isSupported := message.Append.FeatureVersion <= c.config.FeatureVersion
 	previous := c.leaderFeatureVersion
-	if c.leaderFeatureVersion = message.FeatureVersion; !isSupported && message.FeatureVersion != previous {
+	if c.leaderFeatureVersion = message.Append.FeatureVersion; !isSupported && message.Append.FeatureVersion != previous {
 		c.emitEvent(EventUpgradeRequired, message.From)
 	}
 	return isSupported

@@ -26,16 +26,17 @@ type followerState struct {
 }
 
 func (c *Core) handleAppend(message *Message) {
+	request := message.Append
 	if message.Term < c.state.Term {
 		// The response carries the higher term and acknowledges no round.
-		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, IsRejected: true})
+		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, AppendResponse: &AppendResponse{IsRejected: true}})
 		return
 	}
 	if message.Term <= c.release.newest.Term || c.leader != nil && message.Term == c.state.Term {
 		c.emitEvent(EventLateAppendIgnored, message.From)
 		return
 	}
-	if !c.acceptLeaderLog(message.From, message.Term, message.Position, message.Entries) {
+	if !c.acceptLeaderLog(message.From, message.Term, request.Previous, message.Entries) {
 		return
 	}
 	if message.Term > c.state.Term {
@@ -46,7 +47,10 @@ func (c *Core) handleAppend(message *Message) {
 	}
 	if !c.acceptLeaderVersion(message) {
 		// The response only tells the leader why this node does not follow.
-		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, Round: message.Round, IsRejected: true, FeatureVersion: c.config.FeatureVersion})
+		c.sendMessage(Message{
+			Type: MessageAppendResponse, To: message.From,
+			AppendResponse: &AppendResponse{Round: request.Round, IsRejected: true, FeatureVersion: c.config.FeatureVersion},
+		})
 		return
 	}
 	if !c.acceptOwnGeneration(message) {
@@ -58,18 +62,18 @@ func (c *Core) handleAppend(message *Message) {
 	c.renewPromise(message)
 	c.recordLeaderContact(message.From)
 	state := &c.follower
-	state.leader, state.round = message.From, max(state.round, message.Round)
-	state.isLagging, state.leaderConfirmed = message.IsLagging, message.Confirmed
-	state.isRejecting = !c.log.containsPosition(message.Position)
-	if message.Match > c.log.getLastIndex() || state.isRejecting && message.Position.Index <= message.Match {
+	state.leader, state.round = message.From, max(state.round, request.Round)
+	state.isLagging, state.leaderConfirmed = request.IsLagging, request.Confirmed
+	state.isRejecting = !c.log.containsPosition(request.Previous)
+	if request.Match > c.log.getLastIndex() || state.isRejecting && request.Previous.Index <= request.Match {
 		c.beginRecovery()
 	}
-	c.checkCopiedEntries(message.Match)
-	if message.RecoveryIndex != 0 && message.Nonce == c.nonce {
-		state.recoveryIndex = message.RecoveryIndex
+	c.checkCopiedEntries(request.Match)
+	if request.RecoveryIndex != 0 && request.Nonce == c.nonce {
+		state.recoveryIndex = request.RecoveryIndex
 	}
 	if state.isRejecting {
-		c.lowerHint(message.Position)
+		c.lowerHint(request.Previous)
 		state.isResponseDue = true
 		return
 	}
@@ -88,23 +92,24 @@ func (c *Core) lowerHint(position Position) {
 }
 
 func (c *Core) acceptEntries(message *Message) {
+	request := message.Append
 	state, entries := &c.follower, message.Entries
 	if !c.hasLogSpace() {
 		entries = nil
 	}
 	c.mergeEntries(message.From, entries)
-	state.received = max(state.received, message.Position.Index+Index(len(entries)))
-	c.log.advanceCommit(min(message.Commit, state.received))
-	c.log.advanceConfirmed(message.Confirmed)
-	c.recordLeaderAck(message.LeaderAck, state.received)
+	state.received = max(state.received, request.Previous.Index+Index(len(entries)))
+	c.log.advanceCommit(min(request.Commit, state.received))
+	c.log.advanceConfirmed(request.Confirmed)
+	c.recordLeaderAck(request.LeaderAck, state.received)
 	if defect.FollowerAppliesCommit {
-		c.log.advanceConfirmed(message.Commit)
+		c.log.advanceConfirmed(request.Commit)
 	}
 	// New entries are answered once, after their sync. A heartbeat never waits for the disk (L5).
 	if len(entries) == 0 || state.received <= state.reported {
 		state.isResponseDue = true
 	}
-	if c.restart != nil && c.log.commit >= message.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
+	if c.restart != nil && c.log.commit >= request.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
 		c.endRestartCheckIfCurrent()
 	}
 }
@@ -128,16 +133,16 @@ func (c *Core) advanceFollower() {
 	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && !hasProgress {
 		return
 	}
-	response := Message{
-		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
+	response := c.outbox.appendResponses.storePayload(AppendResponse{
+		Round: state.round, Match: match, Received: state.received,
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
 		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck, Grant: c.delegation.id,
-	}
+	})
 	// A rejection requests entries, which a node without space for them would get in every round trip.
 	if state.isRejecting && state.hint.Index >= c.log.base.Index && c.hasLogSpace() {
-		response.IsRejected, response.Position = true, state.hint
+		response.IsRejected, response.Hint = true, state.hint
 	}
-	c.attachLatency(&response)
-	c.sendMessage(response)
+	c.attachLatency(response)
+	c.sendMessage(Message{Type: MessageAppendResponse, To: state.leader, AppendResponse: response})
 	state.reported, state.reportedAck, state.isResponseDue, state.isRejecting = match, commitAck, false, false
 }

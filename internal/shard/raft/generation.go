@@ -119,12 +119,13 @@ func (c *Core) admitGeneration(message *Message) bool {
 // was superseded before the process started, the operator has returned to it, and it recovers. A process
 // that was replaced while it ran stays out, or the two would supersede each other forever.
 func (c *Core) acceptOwnGeneration(message *Message) bool {
+	request := message.Append
 	state := &c.directory
-	switch isSuperseded := c.GetGeneration(c.config.ID).IsBefore(message.ReceiverGeneration) && !defect.SupersededNodeCounts; {
+	switch isSuperseded := c.GetGeneration(c.config.ID).IsBefore(request.ReceiverGeneration) && !defect.SupersededNodeCounts; {
 	case message.Term == state.refusalTerm:
 		return false
 	case isSuperseded && state.wasCurrent:
-		state.successor, state.refusalTerm = message.ReceiverGeneration, message.Term
+		state.successor, state.refusalTerm = request.ReceiverGeneration, message.Term
 		c.follower = followerState{}
 		c.emitEvent(EventDirectoryRefused, message.From)
 		return false
@@ -133,7 +134,7 @@ func (c *Core) acceptOwnGeneration(message *Message) bool {
 		c.beginRecovery()
 	}
 	state.successor = Generation{}
-	c.assignFirstGeneration(message.FeatureVersion, message.Commit)
+	c.assignFirstGeneration(request.FeatureVersion, request.Commit)
 	return true
 }
 

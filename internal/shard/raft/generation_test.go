@@ -54,7 +54,8 @@ func TestTwoRecoveringProcessesDoNotRestartEachOther(t *testing.T) {
 	sendRequest := func(nonce uint64) {
 		network.runScript("advance 250ms")
 		network.deliverMessage(&Message{
-			Type: MessageAppendResponse, From: 3, To: 1, Term: 1, Round: leader.leader.round, IsRecovering: true, Nonce: nonce, Generation: PendingGeneration,
+			Type: MessageAppendResponse, From: 3, To: 1, Term: 1, Generation: PendingGeneration,
+			AppendResponse: &AppendResponse{Round: leader.leader.round, IsRecovering: true, Nonce: nonce},
 		})
 	}
 	for range 5 {
@@ -143,7 +144,10 @@ func TestDelayedAppendDoesNotKeepRestartedDirectoryFromRecovering(t *testing.T) 
 	network, original := supersedeNode3(t)
 	*network.nodes[2] = original
 	network.runScript("split 1,2 3", "restart 3")
-	network.deliverMessage(&Message{Type: MessageAppend, From: 1, To: 3, Term: 1, Round: 1, Duration: time.Second, Position: Position{Index: 1, Term: 1}, Commit: 1})
+	network.deliverMessage(&Message{
+		Type: MessageAppend, From: 1, To: 3, Term: 1,
+		Append: &Append{Round: 1, MaxPromise: time.Second, Previous: Position{Index: 1, Term: 1}, Commit: 1},
+	})
 	network.runScript("heal all all", "advance 1s")
 	require.NoError(t, network.nodes[2].core.CheckGeneration())
 }
@@ -153,8 +157,8 @@ func TestRestartedNodeCopiesEntriesFromSupersededDirectoryWithoutCountingIt(t *t
 	network.runScript("restart 2")
 	restarted, entry := network.nodes[1].core, *network.nodes[0].core.log.getEntry(3)
 	network.deliverMessage(&Message{
-		Type: MessageProbeResponse, From: 3, To: 2, Term: 1, Nonce: restarted.nonce,
-		Position: Position{Index: 3, Term: 1}, Previous: Position{Index: 2, Term: 1}, Entries: []Entry{entry},
+		Type: MessageProbeResponse, From: 3, To: 2, Term: 1, Entries: []Entry{entry},
+		ProbeResponse: &ProbeResponse{Nonce: restarted.nonce, Last: Position{Index: 3, Term: 1}, Previous: Position{Index: 2, Term: 1}},
 	})
 	require.EqualValues(t, 3, restarted.log.getLastIndex())
 	require.Empty(t, restarted.restart.answered)

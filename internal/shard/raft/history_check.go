@@ -32,7 +32,7 @@ func (c *Core) AdmitMessage(message *Message) (isAdmitted bool, cause error) {
 	if remoteEpoch <= localEpoch {
 		delete(c.directory.suspension.laterEpochs, message.From)
 	}
-	if message.Term == 0 && (message.Type == MessageProbe || message.Type == MessageProbeResponse && message.IsRejected) {
+	if message.Term == 0 && (message.Type == MessageProbe || message.Type == MessageProbeResponse && message.ProbeResponse.IsRecovering) {
 		// The restart check needs the answers of empty nodes, which have no history.
 		message.Release = Release{}
 		return !c.isSuspended(), nil
@@ -59,7 +59,7 @@ func (c *Core) AdmitMessage(message *Message) (isAdmitted bool, cause error) {
 // requires a fenced majority, and its sender is not known to be removed.
 func (c *Core) checkEpochEvidence(message *Message) error {
 	epoch, members := message.Term.GetEpoch(), c.GetCommittedMembership()
-	if message.Term == epoch.getFirstTerm() && message.Position.Term < message.Term {
+	if message.Term == epoch.getFirstTerm() && message.GetPosition().Term < message.Term {
 		return fmt.Errorf("%w: it was fenced for epoch %d by a restore or recover that has not started that epoch", ErrForeignHistory, epoch)
 	}
 	// A node that joined after this membership has a higher ID than all of its members.

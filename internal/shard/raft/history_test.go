@@ -88,13 +88,13 @@ func TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog(t *testing.T) {
 		epoch       Epoch
 		isSuspended bool
 	}{
-		"fenced by a recover":     {probe: Message{From: 3, Position: oldLog, History: recovered}},
-		"fenced by a restore":     {probe: Message{From: 3, Position: oldLog, History: restored}},
-		"seed of a recover":       {probe: Message{From: 3, Position: newLog, History: recovered}, epoch: 5},
-		"seed that joined later":  {probe: Message{From: 4, Position: newLog, History: recovered}, epoch: 5},
-		"seed that was removed":   {probe: Message{From: 2, Position: newLog, History: recovered}},
-		"seed of a restore":       {probe: Message{From: 3, Position: newLog, History: restored}, isSuspended: true},
-		"seed of another cluster": {probe: Message{From: 3, Position: newLog, History: History{Origin: 2}}},
+		"fenced by a recover":     {probe: Message{From: 3, Probe: &Probe{Last: oldLog}, History: recovered}},
+		"fenced by a restore":     {probe: Message{From: 3, Probe: &Probe{Last: oldLog}, History: restored}},
+		"seed of a recover":       {probe: Message{From: 3, Probe: &Probe{Last: newLog}, History: recovered}, epoch: 5},
+		"seed that joined later":  {probe: Message{From: 4, Probe: &Probe{Last: newLog}, History: recovered}, epoch: 5},
+		"seed that was removed":   {probe: Message{From: 2, Probe: &Probe{Last: newLog}, History: recovered}},
+		"seed of a restore":       {probe: Message{From: 3, Probe: &Probe{Last: newLog}, History: restored}, isSuspended: true},
+		"seed of another cluster": {probe: Message{From: 3, Probe: &Probe{Last: newLog}, History: History{Origin: 2}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state := HardState{Term: 3, History: History{Origin: 1}}
@@ -107,7 +107,7 @@ func TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog(t *testing.T) {
 			require.Equal(t, test.isSuspended, core.getVoteTime(oldLog) == clock.Never)
 
 			// The sender restarts on an empty directory.
-			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageProbe, From: test.probe.From, To: 1})
+			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageProbe, From: test.probe.From, To: 1, Probe: &Probe{}})
 			require.True(t, isAdmitted)
 			require.NoError(t, core.CheckSuspension())
 		})
@@ -131,10 +131,10 @@ func TestLeaderOfALaterEpochSuspendsANodeUntilItEntersThatEpoch(t *testing.T) {
 			core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
 			core.ReportLeaderEpoch(test.leaderEpoch)
 			require.Equal(t, test.isSuspended, core.CheckSuspension() != nil)
-			isAdmitted, _ := core.AdmitMessage(&Message{Type: MessageAppend, From: 2, To: 1, Term: state.Term + 1, History: state.History})
+			isAdmitted, _ := core.AdmitMessage(&Message{Type: MessageAppend, From: 2, To: 1, Term: state.Term + 1, History: state.History, Append: &Append{}})
 			require.Equal(t, !test.isSuspended, isAdmitted)
 
-			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageAppend, From: 2, To: 1, Term: Epoch(5).getFirstTerm() + 1, History: state.History})
+			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageAppend, From: 2, To: 1, Term: Epoch(5).getFirstTerm() + 1, History: state.History, Append: &Append{}})
 			require.True(t, isAdmitted)
 			require.NoError(t, core.CheckSuspension())
 		})

@@ -121,7 +121,7 @@ func (c *Core) getRequestedLatency(follower *progress) time.Duration {
 }
 
 // recordFollowerLatency must precede the update of follower.round.
-func (c *Core) recordFollowerLatency(follower *progress, response *Message) {
+func (c *Core) recordFollowerLatency(follower *progress, response *AppendResponse) {
 	follower.reportedLatency, follower.reportedRoundTrip = response.Latency, response.RoundTrip
 	if response.Round > follower.round {
 		sent, found := c.leader.findSendTime(response.Round)
@@ -164,10 +164,10 @@ func (c *Core) acceptLatencyRequest(message *Message) {
 	if timing.IsAdaptive() && state.appendTerm == message.Term && c.now.Raw.Sub(state.appendTime) > timing.HeartbeatInterval+timing.MinElectionTimeout/lateAppendDivisor {
 		state.reportUntil = c.now.Raw.Add(pingInterval)
 	}
-	if state.appendTime, state.appendTerm = c.now.Raw, message.Term; message.Latency != 0 {
-		state.leaderLatency, state.requestTime = message.Latency, c.now.Raw
+	if state.appendTime, state.appendTerm = c.now.Raw, message.Term; message.Append.Latency != 0 {
+		state.leaderLatency, state.requestTime = message.Append.Latency, c.now.Raw
 	}
-	c.setLatencyRequested(message.Latency != 0 || c.now.Raw < state.reportUntil)
+	c.setLatencyRequested(message.Append.Latency != 0 || c.now.Raw < state.reportUntil)
 }
 
 func (c *Core) setLatencyRequested(isRequested bool) {
@@ -223,20 +223,20 @@ func (c *Core) sendPings() {
 	state.sendTime = c.now.Raw.Add(pingInterval)
 	for _, member := range c.log.getMembership() {
 		if member.ID != c.config.ID && !member.IsLearner && !state.responders.containsNode(member.ID) {
-			c.sendMessage(Message{Type: MessagePing, To: member.ID, Nonce: state.number})
+			c.sendMessage(Message{Type: MessagePing, To: member.ID, Ping: &Ping{Nonce: state.number}})
 		}
 	}
 }
 
 // handlePing handles a ping or its response.
 func (c *Core) handlePing(message *Message) {
-	switch state, nonce := &c.ping, decodeCheckNonce(message.Nonce); {
+	switch state, nonce := &c.ping, decodeCheckNonce(message.Ping.Nonce); {
 	case !c.isLoaded || c.state.IsRecovering:
 	case nonce.kind != checkKindNone:
 		c.handleCheck(message, nonce)
 	case message.Type == MessagePing:
-		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Nonce: message.Nonce})
-	case state.roundTrip.isRunning && message.Nonce == state.number:
+		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Ping: &Ping{Nonce: message.Ping.Nonce}})
+	case state.roundTrip.isRunning && message.Ping.Nonce == state.number:
 		if state.responders.addNode(message.From, c.now.Raw); c.hasQuorum(state.responders, beginning) {
 			// The first report waits for no heartbeat, because the leader may be about to pause again.
 			c.follower.isResponseDue = c.follower.isResponseDue || state.roundTrip.last == 0 && c.isLatencyRequested()
@@ -247,7 +247,7 @@ func (c *Core) handlePing(message *Message) {
 }
 
 // attachLatency adds the measurements to an AppendResponse, once a majority has answered a ping.
-func (c *Core) attachLatency(response *Message) {
+func (c *Core) attachLatency(response *AppendResponse) {
 	if c.isLatencyRequested() && c.ping.roundTrip.last != 0 && c.now.Raw >= c.ping.withheldUntil {
 		response.RoundTrip = max(c.ping.roundTrip.getLatency(c.now.Raw), c.ping.pauses.getRecentPause(c.now.Raw))
 		response.Latency = max(response.RoundTrip, c.diskLatency.getLatency(c.now.Raw))

@@ -127,7 +127,7 @@ func (c *Core) computeElapsedLimit(getConfirmed func(*peerClock) time.Duration) 
 }
 
 // recordPeerClock adds the time since the follower's previous response to what it confirms.
-func (c *Core) recordPeerClock(follower *progress, response *Message) {
+func (c *Core) recordPeerClock(follower *progress, response *AppendResponse) {
 	peer := &follower.clock
 	sent, found := c.leader.findSendTime(response.Round)
 	if !found || response.Round < follower.round {

@@ -116,11 +116,7 @@ func (n *testNetwork) processNode(node *testNode) (isActive bool) {
 	deadline := core.AdvanceTimers(now)
 	node.deadline = n.now + time.Duration(math.Ceil(float64(min(deadline.Sub(now.Raw), time.Hour))/max(1, 1+node.skew)))
 	for _, message := range core.TakeMessages() {
-		var decoded Message
-		if err := DecodeMessage(AppendMessage(nil, &message, NewestProtocolVersion), &decoded, NewestProtocolVersion); err != nil {
-			n.t.Fatalf("decode %v: %v", &message, err)
-		}
-		n.queue = append(n.queue, decoded)
+		n.queue = append(n.queue, *transcodeMessage(n.t, &message))
 	}
 	if write, found := core.TakeWrite(now); found {
 		write.Entries = slices.Clone(write.Entries)

@@ -27,12 +27,6 @@ const (
 	lateAppendDelay = 20 * time.Millisecond
 )
 
-// The Nonce of a report of silence says whether its sender awaits an answer or gives one.
-const (
-	leaderStateRequest = iota + 1
-	leaderStateAnswer
-)
-
 // Outage describes a shard whose leader is not heard. It is zero otherwise.
 type Outage struct {
 	// IsLeaderSilent is true if this node or a majority hears no leader, or this leader hears no majority.
@@ -132,12 +126,12 @@ func (c *Core) exchangeLeaderReports(message *Message) {
 	switch {
 	case message.Type == MessageAppend && !c.isLoaded:
 		c.outage.report = leaderReport{message.From, message.From, message.Term, c.now.Raw}
-	case message.Type == MessageLeaderHeard && message.Promise.Leader != None:
-		c.outage.report = leaderReport{message.From, message.Promise.Leader, message.Promise.Term, c.now.Raw}
+	case message.Type == MessageLeaderHeard && message.Silence.Leader != None:
+		c.outage.report = leaderReport{message.From, message.Silence.Leader, message.Silence.LeaderTerm, c.now.Raw}
 	case message.Type == MessageLeaderSilent:
 		c.withdrawLeaderReport(message.From)
 	case message.Type == MessageProbe && c.canAnswerQueries() && !c.outage.IsLeaderSilent && c.leader == nil && c.GetLeader() != None:
-		c.sendLeaderState(message.From, leaderStateAnswer)
+		c.sendLeaderState(message.From, silenceAnswer)
 	}
 }
 
@@ -177,13 +171,13 @@ func (c *Core) recordLeaderContact(leader NodeID) {
 // handleLeaderState handles a MessageLeaderSilent or a MessageLeaderHeard.
 func (c *Core) handleLeaderState(message *Message) {
 	state := &c.outage
-	isRequest := message.Type == MessageLeaderSilent && message.Nonce == leaderStateRequest
+	isRequest := message.Type == MessageLeaderSilent && message.Silence.Kind == silenceRequest
 	// Unlike the repetition of a report of silence, an answer needs no running clock.
 	if (isRequest || message.Type == MessageLeaderSilent && !state.isReportingSilence) && c.canAnswerQueries() {
-		c.sendLeaderState(message.From, leaderStateAnswer)
+		c.sendLeaderState(message.From, silenceAnswer)
 	}
 	// A peer that has missed an election still counts for reads.
-	if message.Term < state.term && (message.Nonce != leaderStateAnswer || !state.isReportingSilence) {
+	if message.Term < state.term && (message.Silence.Kind != silenceAnswer || !state.isReportingSilence) {
 		return
 	}
 	// A request proves only one direction of the link, so it counts only until an answer is due.
@@ -191,7 +185,7 @@ func (c *Core) handleLeaderState(message *Message) {
 		c.setSignal(message.From, signalAnswersQueries, true)
 	}
 	c.setSignal(message.From, signalHearsNoLeader, message.Type == MessageLeaderSilent)
-	c.setSignal(message.From, signalServesReads, !message.IsRejected)
+	c.setSignal(message.From, signalServesReads, !message.Silence.CannotServeReads)
 }
 
 // advanceOutage updates the Outage, and returns when it next has to.
@@ -252,16 +246,16 @@ func (c *Core) reportSilence(isSilent bool) clock.Instant {
 func (c *Core) broadcastLeaderState() {
 	for _, member := range c.log.getMembership() {
 		if member.ID != c.config.ID {
-			c.sendLeaderState(member.ID, leaderStateRequest)
+			c.sendLeaderState(member.ID, silenceRequest)
 		}
 	}
 }
 
 // sendLeaderState sends a report of silence, or a denial that names the leader.
-func (c *Core) sendLeaderState(peer NodeID, nonce uint64) {
-	message := Message{Type: MessageLeaderSilent, To: peer, Nonce: nonce, IsRejected: !c.canServeReads()}
+func (c *Core) sendLeaderState(peer NodeID, kind SilenceReportKind) {
+	message := Message{Type: MessageLeaderSilent, To: peer, Silence: &SilenceReport{Kind: kind, CannotServeReads: !c.canServeReads()}}
 	if !c.outage.isReportingSilence {
-		message.Type, message.Promise = MessageLeaderHeard, PromiseRecord{Leader: c.GetLeader(), Term: c.state.Term}
+		message.Type, message.Silence.Leader, message.Silence.LeaderTerm = MessageLeaderHeard, c.GetLeader(), c.state.Term
 	}
 	c.sendMessage(message)
 }

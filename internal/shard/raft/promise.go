@@ -26,27 +26,28 @@ func (c *Core) isPromised() bool { return c.now.Raw < c.promise.until }
 // renewPromise promises the sender of an append of the current term. The leader of a later
 // term exists only after the lease of an earlier one has ended, so it replaces that promise.
 func (c *Core) renewPromise(message *Message) {
+	payload := message.Append
 	if c.promise.term != c.state.Term {
 		c.promise = promise{leader: message.From, term: c.state.Term}
 	}
-	request := cmp.Or(message.RequestedPromise, message.Duration)
-	if until := c.now.Raw.Add(request); until > c.promise.until || message.RequestedPromise != 0 && c.isNewestAppend(message) {
+	request := cmp.Or(payload.RequestedPromise, payload.MaxPromise)
+	if until := c.now.Raw.Add(request); until > c.promise.until || payload.RequestedPromise != 0 && c.isNewestAppend(payload) {
 		c.promise.until, c.promise.request = until, request
 	}
-	c.promise.round = max(c.promise.round, message.Round)
+	c.promise.round = max(c.promise.round, payload.Round)
 	// The longest duration is stored, so that a longer request waits for no sync, and no rollback can forget it.
-	if record := c.state.Promise; record.Term != c.state.Term || record.Duration < message.Duration && !defect.ShortPromiseStored {
-		c.state.Promise = PromiseRecord{Leader: message.From, Term: c.state.Term, Duration: message.Duration}
+	if record := c.state.Promise; record.Term != c.state.Term || record.Duration < payload.MaxPromise && !defect.ShortPromiseStored {
+		c.state.Promise = PromiseRecord{Leader: message.From, Term: c.state.Term, Duration: payload.MaxPromise}
 		if defect.ShortPromiseStored {
 			c.state.Promise.Duration = request
 		}
 	}
 }
 
-// isNewestAppend reports whether message was sent after every append that this node has acknowledged, so that the
+// isNewestAppend reports whether payload was sent after every append that this node has acknowledged, so that the
 // leader has shortened the lease of those rounds. The nonce proves that for the appends to earlier processes.
-func (c *Core) isNewestAppend(message *Message) bool {
-	return (message.Round > c.promise.round || defect.DelayedAppendShortens) && (message.Nonce == c.nonce || defect.NonceUnchecked)
+func (c *Core) isNewestAppend(payload *Append) bool {
+	return (payload.Round > c.promise.round || defect.DelayedAppendShortens) && (payload.Nonce == c.nonce || defect.NonceUnchecked)
 }
 
 // isPromiseDurable reports whether a restart would assume the promise of the current term (L5).

@@ -182,7 +182,7 @@ func (c *Core) exchangeCommits() {
 
 // sendQuery also relays the committed entries after peerCommit.
 func (c *Core) sendQuery(peer NodeID, peerCommit Index) {
-	c.sendReport(Message{Type: MessageQuery, To: peer, Nonce: c.nonce, Query: c.query.sent}, peerCommit)
+	c.sendReport(MessageQuery, peer, CommitReport{Nonce: c.nonce, Query: c.query.sent}, peerCommit)
 }
 
 func (c *Core) recordAnswer(answer queryAnswer) {
@@ -197,7 +197,7 @@ func (c *Core) recordAnswer(answer queryAnswer) {
 
 func (c *Core) handleQuery(message *Message) {
 	report := c.receiveReport(message)
-	c.sendReport(Message{Type: MessageQueryResponse, To: message.From, Nonce: message.Nonce, Query: message.Query}, message.Committed.Index)
+	c.sendReport(MessageQueryResponse, message.From, CommitReport{Nonce: message.Report.Nonce, Query: message.Report.Query}, message.Report.Committed.Index)
 	if c.getCommitAck() < c.log.commit {
 		report.awaitedAck = c.log.commit
 	}
@@ -205,14 +205,14 @@ func (c *Core) handleQuery(message *Message) {
 
 func (c *Core) handleQueryResponse(message *Message) {
 	report := c.receiveReport(message)
-	if !message.IsRejected {
+	if !message.Report.IsAbstaining {
 		c.setSignal(message.From, signalAnswersQueries, true)
 	}
 	if !c.isQueryInProgress() {
 		return
 	}
 	report.hasAnswered = true
-	if message.Nonce == c.nonce && (message.Query == c.query.sent || defect.EarlierQueryCounts) && !message.IsRejected {
-		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Committed})
+	if message.Report.Nonce == c.nonce && (message.Report.Query == c.query.sent || defect.EarlierQueryCounts) && !message.Report.IsAbstaining {
+		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Report.Committed})
 	}
 }

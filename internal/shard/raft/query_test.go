@@ -41,7 +41,7 @@ func TestInheritedCommitIsPendingBeforeLeaderSendsAMessage(t *testing.T) {
 	network.runScript("cut 2,3 1", "propose 1")
 	core := network.nodes[1].core
 	last := core.log.getLastPosition()
-	network.deliverMessage(&Message{Type: MessageQueryResponse, From: 3, To: 2, Term: last.Term, Committed: last, Generation: core.GetGeneration(3)})
+	network.deliverMessage(&Message{Type: MessageQueryResponse, From: 3, To: 2, Term: last.Term, Generation: core.GetGeneration(3), Report: &CommitReport{Committed: last}})
 	core.becomeLeader(electionResult{})
 	_, commit := core.GetUnappliedRange()
 	require.Equal(t, last.Index, commit)

@@ -33,7 +33,7 @@ func (c *Core) finishRecovery() {
 
 // handleRecoveryRequest forgets what a follower acknowledged before it lost its state.
 func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
-	if request.Nonce == follower.replacedNonce && c.isResponsive(follower) {
+	if request.AppendResponse.Nonce == follower.replacedNonce && c.isResponsive(follower) {
 		// Two processes have this ID. The later request prevails, or each would restart the other's recovery.
 		return
 	}
@@ -42,7 +42,7 @@ func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
 		follower.route.grant = replacedGrant
 	}
 	follower.replacedNonce = replacedNonce
-	follower.isRecovering, follower.recoveryNonce = true, request.Nonce
+	follower.isRecovering, follower.recoveryNonce = true, request.AppendResponse.Nonce
 	follower.minRound = c.leader.round + 1
 	follower.lastResponse = c.now.Raw
 	follower.recoveryIndex = c.appendRecoveryEntry(request)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
@@ -25,25 +24,26 @@ type peerReport struct {
 }
 
 // sendReport completes a query or an answer, with the committed entries after peerCommit.
-func (c *Core) sendReport(message Message, peerCommit Index) {
-	log := &c.log
-	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
-	message.CommitTerm = c.getCommitTerm()
+func (c *Core) sendReport(messageType MessageType, peer NodeID, report CommitReport, peerCommit Index) {
+	log, message := &c.log, Message{Type: messageType, To: peer}
+	report.Committed, report.CommitAck, report.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
+	report.CommitTerm = c.getCommitTerm()
 	if c.query.leaderAck.Index > log.confirmed {
-		message.LeaderAck = c.query.leaderAck
+		report.LeaderAck = c.query.leaderAck
 	}
-	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
+	report.IsAbstaining, report.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
 	// The peer may hold the compacted entries without knowing of their commit.
 	var reached Position
 	if peerCommit < log.base.Index {
-		peerCommit, message.Position = log.base.Index, log.getPosition(log.base.Index)
+		peerCommit, report.Previous = log.base.Index, log.getPosition(log.base.Index)
 	} else {
 		reached = log.getPosition(min(peerCommit, log.commit))
 	}
-	if peerCommit < log.commit && c.admitDelivery(message.To, reached) {
+	if peerCommit < log.commit && c.admitDelivery(peer, reached) {
 		entries := log.getEntriesAfter(peerCommit, maxAppendSize)
-		message.Position, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
+		report.Previous, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
 	}
+	message.Report = c.outbox.reports.storePayload(report)
 	c.sendDelivery(message)
 }
 
@@ -59,37 +59,39 @@ func (c *Core) ensureReport(peer NodeID) *peerReport {
 
 // receiveReport handles the part that queries and answers share.
 func (c *Core) receiveReport(message *Message) *peerReport {
+	received := message.Report
 	report := c.ensureReport(message.From)
-	report.sender, report.commit, report.commitAck = sender{message.From, message.Generation}, message.Committed.Index, 0
-	if c.leader != nil || message.FeatureVersion > c.config.FeatureVersion {
+	report.sender, report.commit, report.commitAck = sender{message.From, message.Generation}, received.Committed.Index, 0
+	if c.leader != nil || received.FeatureVersion > c.config.FeatureVersion {
 		return report
 	}
 	// The leader of an earlier term must not overwrite what a later one has committed.
-	if message.Committed.Index > c.log.commit && message.Term > c.state.Term && !defect.RelayKeepsTerm {
+	if received.Committed.Index > c.log.commit && message.Term > c.state.Term && !defect.RelayKeepsTerm {
 		c.adoptTerm(message.Term)
 	}
-	_, isContradicted := c.log.findContradiction(message.Position, message.Entries)
-	if isContradicted || c.log.contradictsCommit(message.Committed) {
+	_, isContradicted := c.log.findContradiction(received.Previous, message.Entries)
+	if isContradicted || c.log.contradictsCommit(received.Committed) {
 		return report
 	}
-	if !c.state.IsRecovering && !c.IsLogObsolete() && message.Committed.Term.GetEpoch() == c.state.Term.GetEpoch() {
-		report.commitAck = message.CommitAck
+	if !c.state.IsRecovering && !c.IsLogObsolete() && received.Committed.Term.GetEpoch() == c.state.Term.GetEpoch() {
+		report.commitAck = received.CommitAck
 		previous := c.log.commit
 		if c.acceptCommitted(message); c.log.commit > previous {
-			c.recordCommitTerm(cmp.Or(message.CommitTerm, message.Term))
+			c.recordCommitTerm(cmp.Or(received.CommitTerm, message.Term))
 		}
-		c.recordLeaderAck(message.LeaderAck, c.log.commit)
+		c.recordLeaderAck(received.LeaderAck, c.log.commit)
 	}
 	return report
 }
 
 func (c *Core) acceptCommitted(message *Message) {
-	if !c.log.containsPosition(message.Position) {
-		c.query.compactedIndex = message.Position.Index
+	received := message.Report
+	if !c.log.containsPosition(received.Previous) {
+		c.query.compactedIndex = received.Previous.Index
 		return
 	}
 	if !c.hasLogSpace() {
-		c.query.refusedIndex = max(c.query.refusedIndex, message.Committed.Index)
+		c.query.refusedIndex = max(c.query.refusedIndex, received.Committed.Index)
 	}
 	// Entries from a peer would hide from the leader that a rollback has erased them.
 	if len(message.Entries) > 0 && c.query.hasCommitFloor && c.hasLogSpace() {
@@ -100,12 +102,12 @@ func (c *Core) acceptCommitted(message *Message) {
 			c.election.withdrawCandidacy()
 			c.emitEvent(EventEntriesRelayed, message.From)
 		}
-		c.log.advanceCommit(message.Position.Index + Index(len(message.Entries)))
+		c.log.advanceCommit(received.Previous.Index + Index(len(message.Entries)))
 	}
-	if c.log.containsPosition(message.Committed) {
-		c.log.advanceCommit(message.Committed.Index)
+	if c.log.containsPosition(received.Committed) {
+		c.log.advanceCommit(received.Committed.Index)
 	}
-	c.log.advanceConfirmed(message.Confirmed)
+	c.log.advanceConfirmed(received.Confirmed)
 }
 
 // advanceRelay reports the syncs that peers wait for, and confirms what the reports allow.
@@ -121,7 +123,7 @@ func (c *Core) advanceRelay() {
 		c.confirmByReports(min(report.commitAck, c.log.commit))
 		if report.awaitedAck != 0 && ownAck >= report.awaitedAck {
 			report.awaitedAck = 0
-			c.sendReport(Message{Type: MessageQueryResponse, To: report.id}, c.log.commit)
+			c.sendReport(MessageQueryResponse, report.id, CommitReport{}, c.log.commit)
 		}
 	}
 }
@@ -148,25 +150,5 @@ func (c *Core) confirmByReports(index Index) {
 	if count >= membership.CountQuorum() {
 		c.log.advanceConfirmed(index)
 		c.emitEvent(EventConfirmedByPeers, None)
-	}
-}
-
-func appendReport(buffer []byte, message *Message) []byte {
-	buffer = wire.AppendUint(buffer, message.CommitTerm)
-	buffer = appendLeaderAck(buffer, message.LeaderAck)
-	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
-	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
-}
-
-func readReport(reader *wire.Reader, message *Message) {
-	message.CommitTerm = readTerm(reader)
-	message.LeaderAck = readLeaderAck(reader)
-	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)
-	message.CommitAck, message.Confirmed = readIndex(reader), readIndex(reader)
-	message.Entries = ReadEntries(reader, message.Entries)
-	ReadChecksums(reader, message.Entries)
-	if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
-		reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
 	}
 }

@@ -57,7 +57,7 @@ func (c *Core) learnRelease(release Release) {
 }
 
 func (c *Core) handleReleaseResponse(message *Message) {
-	if message.RequestTerm == c.release.own.Term {
+	if message.ReleaseResponse.ReleasedTerm == c.release.own.Term {
 		c.release.acknowledged.addNode(message.From, c.now.Raw)
 	}
 }

@@ -125,7 +125,7 @@ func TestRestartedNodeAwaitsFormerVotersOnlyAfterANewEpoch(t *testing.T) {
 			core, now := node.core, network.readClock(node)
 			core.RestoreState(now, node.state, SnapshotMetadata{Position: position, Membership: network.members, Registry: Registry{FormerVoters: test.formerVoters}}, nil, position.Index)
 			if test.hearsLeader {
-				core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: position.Term, Position: position})
+				core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: position.Term, Append: &Append{Previous: position}})
 				core.HandleMessage(now, &Message{Type: MessageRelease, From: 2, To: 1, Term: position.Term, Release: Release{Leader: 2, Term: position.Term}})
 				core.restart = nil // The restart check would wait for an answer of node 2.
 			}

@@ -112,7 +112,7 @@ func (c *Core) replicateLog() clock.Instant {
 	c.advanceApplyProbe(isHeartbeatDue)
 	c.advanceHedgeTimers()
 	c.selectImmediateFollowers()
-	messageCount, deadline := len(c.outbox), clock.Never
+	messageCount, deadline := len(c.outbox.messages), clock.Never
 	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime && (c.delegation.id == 0 || c.delegation.routing.activeCount < len(state.followers)) {
 		deadline = overdueTime
 	}
@@ -125,7 +125,7 @@ func (c *Core) replicateLog() clock.Instant {
 			follower.needsHeartbeat = false
 		}
 	}
-	if isHeartbeatDue || beginsRound || len(c.outbox) > messageCount || state.round == 0 {
+	if isHeartbeatDue || beginsRound || len(c.outbox.messages) > messageCount || state.round == 0 {
 		c.beginRound()
 	}
 	if isHeartbeatDue {
@@ -182,38 +182,39 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		// A heartbeat may overtake the routed entries.
 		previous = follower.match
 	}
-	message := Message{
-		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
-		Position: c.log.getPosition(max(previous, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
+	request := c.outbox.appends.storePayload(Append{
+		Round: c.leader.round + 1, MaxPromise: c.config.Timing.ElectionTimeout,
+		Previous: c.log.getPosition(max(previous, c.log.base.Index)), Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
 		LeaderAck:      c.newLeaderAck(),
 		Latency:        c.getRequestedLatency(follower),
 		IsLagging:      c.isLagReported(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
-	}
+	})
 	if c.config.Timing.IsAdaptive() {
-		message.RequestedPromise, message.Nonce = c.leader.request.duration, follower.clock.nonce
+		request.RequestedPromise, request.Nonce = c.leader.request.duration, follower.clock.nonce
 	}
 	if c.canReadmit(follower) {
-		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
+		request.Nonce, request.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
 		follower.isRecoveryAnnounced = true
 	}
 	follower.sent += Index(len(entries))
 	follower.announcedCommit = min(follower.sent, c.log.commit)
-	c.sendMessage(message)
+	c.sendMessage(Message{Type: MessageAppend, To: follower.id, Append: request, Entries: entries})
 }
 
 func (c *Core) handleAppendResponse(message *Message) {
+	response := message.AppendResponse
 	state := c.leader
-	if state == nil || message.Term != c.state.Term || message.Round == 0 || message.Round > state.round ||
-		max(message.Match, message.Received) > c.log.getLastIndex() {
+	if state == nil || message.Term != c.state.Term || response.Round == 0 || response.Round > state.round ||
+		max(response.Match, response.Received) > c.log.getLastIndex() {
 		return
 	}
 	follower := state.findProgress(message.From)
-	if follower == nil || message.Round < follower.minRound || !c.acceptFollowerVersion(follower, message.FeatureVersion) {
+	if follower == nil || response.Round < follower.minRound || !c.acceptFollowerVersion(follower, response.FeatureVersion) {
 		return
 	}
-	if message.IsRecovering && message.Nonce != follower.recoveryNonce {
+	if response.IsRecovering && response.Nonce != follower.recoveryNonce {
 		c.handleRecoveryRequest(follower, message)
 		c.updateLease()
 		return
@@ -221,31 +222,31 @@ func (c *Core) handleAppendResponse(message *Message) {
 	c.assignFirstGeneration(c.log.getRegistry().FeatureVersion, c.log.commit)
 	c.recordGeneration(c.config.ID, c.GetGeneration(c.config.ID))
 	c.recordGeneration(follower.id, message.Generation)
-	follower.isRecovering = follower.isRecovering && message.IsRecovering
-	c.recordFollowerLatency(follower, message)
-	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
-	if message.Match > follower.match || message.Match == message.Received {
+	follower.isRecovering = follower.isRecovering && response.IsRecovering
+	c.recordFollowerLatency(follower, response)
+	follower.round, follower.lastResponse, follower.applied = max(follower.round, response.Round), c.now.Raw, response.Applied
+	if response.Match > follower.match || response.Match == response.Received {
 		follower.lastSync = c.now.Raw
 	}
-	if message.Match > follower.match {
-		c.raiseMatch(follower, message.Match)
+	if response.Match > follower.match {
+		c.raiseMatch(follower, response.Match)
 	} else if follower.match == c.log.getLastIndex() {
 		follower.lastProgress = c.now.Raw
 	}
-	c.delegation.recordFollowerGrant(follower, message.Grant)
-	follower.sent, follower.commitAck = max(follower.sent, message.Received), max(follower.commitAck, message.CommitAck)
+	c.delegation.recordFollowerGrant(follower, response.Grant)
+	follower.sent, follower.commitAck = max(follower.sent, response.Received), max(follower.commitAck, response.CommitAck)
 	follower.windowStart = max(follower.windowStart, follower.match)
-	if message.IsRejected && message.Round >= follower.rewindRound {
+	if response.IsRejected && response.Round >= follower.rewindRound {
 		c.delegation.failRoute(follower, refusalRetryDelay)
-		follower.sent = max(c.log.findLastPossibleMatch(message.Position), follower.match)
+		follower.sent = max(c.log.findLastPossibleMatch(response.Hint), follower.match)
 		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, state.round+1, 0
 		c.emitEvent(EventAppendRejected, follower.id)
 	}
-	c.measureDrift(follower, message)
-	c.recordPeerClock(follower, message)
+	c.measureDrift(follower, response)
+	c.recordPeerClock(follower, response)
 	c.updateCommit()
 	// After an election, this brings the followers to one applied index, at which their state hashes are comparable.
-	c.log.advanceConfirmed(min(message.Applied, message.CommitAck))
+	c.log.advanceConfirmed(min(response.Applied, response.CommitAck))
 	c.updateLease()
 }
 

@@ -106,12 +106,12 @@ func (c *Core) handleProbe(message *Message) {
 	record := c.state.Promise
 	record.Lock = LockID{}
 	missing := c.findMissingEntries(message)
-	c.sendProbeAnswer(message, Message{
-		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, RequestTerm: message.RequestTerm, Position: c.log.getLastPosition(),
-		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSupportRequesters(),
+	c.sendProbeAnswer(message, Message{Type: MessageProbeResponse, To: message.From, Entries: missing.entries, ProbeResponse: &ProbeResponse{
+		Nonce: message.Probe.Nonce, SendTime: message.Probe.SendTime, Last: c.log.getLastPosition(),
+		Promise: record, IsRecovering: c.state.IsRecovering, CannotVote: !c.canSupportRequesters(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
-		Previous:  missing.previous, Entries: missing.entries, FeatureVersion: missing.featureVersion,
-	})
+		Previous:  missing.previous, FeatureVersion: missing.featureVersion,
+	}})
 }
 
 func pickNewer(a, b Position) Position {
@@ -132,8 +132,8 @@ func (c *Core) recordCommit(position Position) {
 // recordLog keeps the log of each peer's first answer, unless a later answer shows that the peer
 // has lost it. Waiting for such a log would only keep the remaining holder from campaigning.
 func (r *restartCheck) recordLog(answer *Message) {
-	position := answer.Position
-	if answer.IsRejected {
+	position := answer.ProbeResponse.Last
+	if answer.ProbeResponse.IsRecovering {
 		position = Position{}
 	}
 	if previous, found := r.logs[answer.From]; found && !position.IsBefore(previous) {
@@ -148,13 +148,13 @@ func (r *restartCheck) recordLog(answer *Message) {
 }
 
 func (c *Core) handleProbeResponse(message *Message) {
-	if message.Nonce != c.nonce {
+	if message.ProbeResponse.Nonce != c.nonce {
 		return
 	}
 	if c.restart != nil {
 		c.recordRestartAnswer(message)
 	} else if c.isRemoved {
-		c.recordCommit(message.Committed)
+		c.recordCommit(message.ProbeResponse.Committed)
 	}
 	c.copyEntries(message)
 	c.recordSupport(message)
@@ -162,33 +162,34 @@ func (c *Core) handleProbeResponse(message *Message) {
 
 // handleSupersededAnswer does not count the answer to a probe, but its commit and its entries still protect writes.
 func (c *Core) handleSupersededAnswer(message *Message) {
-	if message.Type == MessageProbeResponse && message.Nonce == c.nonce && c.restart != nil {
-		c.recordCommit(message.Committed)
+	if message.Type == MessageProbeResponse && message.ProbeResponse.Nonce == c.nonce && c.restart != nil {
+		c.recordCommit(message.ProbeResponse.Committed)
 		c.copyEntries(message)
 	}
 }
 
 func (c *Core) recordRestartAnswer(message *Message) {
+	response := message.ProbeResponse
 	check := c.restart
 	if c.leader == nil && message.Term > c.state.Term && message.Term.GetEpoch() == c.state.Term.GetEpoch() {
 		// observeTerm ignores a sender outside the stored membership, whose entries cannot be copied without its term.
 		c.adoptTerm(message.Term)
 	}
-	c.recordCommit(message.Committed)
+	c.recordCommit(response.Committed)
 	check.recordLog(message)
-	if !message.IsRejected && !message.IsStalled {
+	if !response.IsRecovering && !response.CannotVote {
 		check.unsuspected.addNode(message.From, c.now.Raw)
 	}
 	if check.answered.containsNode(message.From) {
 		return
 	}
 	check.answered.addNode(message.From, c.now.Raw)
-	if !message.IsRejected {
+	if !response.IsRecovering {
 		check.intact.addNode(message.From, c.now.Raw)
 	}
 	// A rollback also loses promises and votes. Assume the peer's promise, and that the vote of
 	// the peer's term is spent.
-	c.assumePromise(message.Promise)
+	c.assumePromise(response.Promise)
 	if message.Term == c.state.Term && c.state.Vote == None {
 		c.state.Vote = c.config.ID
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -40,11 +39,11 @@ func (s logSuffix) getLastPosition() Position {
 
 // newProbe requests entries only up to the first answer of peer, because no rollback erased later ones.
 // After that answer, a node that has a leader receives them from the leader.
-func (c *Core) newProbe(peer NodeID) Message {
-	probe := Message{Type: MessageProbe, To: peer, Nonce: c.nonce, Position: c.log.getLastPosition(), Previous: c.log.getPosition(c.log.commit)}
+func (c *Core) newProbe(peer NodeID) *Probe {
+	probe := &Probe{Nonce: c.nonce, SendTime: max(c.now.Raw, 0), Last: c.log.getLastPosition(), Committed: c.log.getPosition(c.log.commit)}
 	if c.restart != nil {
 		peerLog, hasAnswered := c.restart.logs[peer]
-		probe.RequestsEntries = !hasAnswered || probe.Position.IsBefore(peerLog) && c.GetLeader() == None && !c.isCopyRedundant(peer)
+		probe.RequestsEntries = !hasAnswered || probe.Last.IsBefore(peerLog) && c.GetLeader() == None && !c.isCopyRedundant(peer)
 	}
 	return probe
 }
@@ -71,7 +70,7 @@ func (c *Core) sendProbeAnswer(probe *Message, answer Message) {
 	}
 	if size <= maxRepeatedCopySize {
 		c.sendMessage(answer)
-	} else if c.admitDelivery(probe.From, probe.Position) {
+	} else if c.admitDelivery(probe.From, probe.Probe.Last) {
 		c.sendDelivery(answer)
 	}
 }
@@ -83,14 +82,14 @@ func (c *Core) findMissingEntries(probe *Message) logSuffix {
 	if c.restart != nil && probe.Generation != PendingGeneration {
 		// The receiver attributes the entries to this node's own log unless they are newer than that log.
 		relayed := c.restart.relayed
-		if !probe.Position.IsBefore(relayed.previous) && pickNewer(probe.Position, c.log.getLastPosition()).IsBefore(relayed.getLastPosition()) {
+		if !probe.Probe.Last.IsBefore(relayed.previous) && pickNewer(probe.Probe.Last, c.log.getLastPosition()).IsBefore(relayed.getLastPosition()) {
 			return relayed
 		}
 	}
-	if !probe.RequestsEntries || c.state.IsRecovering || !probe.Position.IsBefore(c.log.getLastPosition()) {
+	if !probe.Probe.RequestsEntries || c.state.IsRecovering || !probe.Probe.Last.IsBefore(c.log.getLastPosition()) {
 		return logSuffix{}
 	}
-	for _, previous := range [...]Position{probe.Position, probe.Previous, c.log.getPosition(c.log.confirmed)} {
+	for _, previous := range [...]Position{probe.Probe.Last, probe.Probe.Committed, c.log.getPosition(c.log.confirmed)} {
 		if previous.Index >= c.getCopyStart() && previous.Index < c.log.getLastIndex() && c.log.containsPosition(previous) {
 			return logSuffix{previous, slices.Clone(c.log.getEntriesAfter(previous.Index, maxAppendSize)), c.log.getRegistry().FeatureVersion}
 		}
@@ -110,14 +109,14 @@ func (c *Core) getCopyStart() Index {
 
 // copyEntries merges the entries of answer if they are from a newer log, or keeps them for other nodes.
 func (c *Core) copyEntries(answer *Message) {
-	suffix, last := logSuffix{answer.Previous, answer.Entries, answer.FeatureVersion}, c.log.getLastPosition()
+	suffix, last := logSuffix{answer.ProbeResponse.Previous, answer.Entries, answer.ProbeResponse.FeatureVersion}, c.log.getLastPosition()
 	if check := c.restart; check != nil && len(answer.Entries) > 0 {
 		if check.receivedCopies == nil {
 			check.receivedCopies = map[NodeID]receivedCopy{}
 		}
 		check.receivedCopies[answer.From] = receivedCopy{last, c.state.Term, c.now.Raw}
 	}
-	source := pickNewer(answer.Position, suffix.getLastPosition())
+	source := pickNewer(answer.ProbeResponse.Last, suffix.getLastPosition())
 	canAccept := c.leader == nil && !c.state.IsRecovering && source.Term <= c.state.Term && suffix.featureVersion <= c.config.FeatureVersion
 	// A log can end in a later term and still lack a committed entry, as in figure 8 of the Raft paper.
 	_, isContradicted := c.log.findContradiction(suffix.previous, suffix.entries)
@@ -161,26 +160,4 @@ func (c *Core) checkCopiedEntries(match Index) {
 		c.beginRecovery()
 	}
 	check.firstCopiedIndex = 0
-}
-
-func (m *Message) hasLogCopy() bool { return m.Type == MessageProbe || m.Type == MessageProbeResponse }
-
-func appendLogCopy(buffer []byte, message *Message) []byte {
-	if !message.hasLogCopy() {
-		return buffer
-	}
-	buffer = appendPosition(wire.AppendBool(buffer, message.RequestsEntries), message.Previous)
-	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
-}
-
-func readLogCopy(reader *wire.Reader, message *Message) {
-	if !message.hasLogCopy() {
-		return
-	}
-	message.RequestsEntries, message.Previous = reader.ReadBool(), readPosition(reader)
-	message.Entries = ReadEntries(reader, message.Entries)
-	ReadChecksums(reader, message.Entries)
-	if len(message.Entries) > 0 && message.Entries[0].Index != message.Previous.Index+1 {
-		reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Previous.Index)
-	}
 }

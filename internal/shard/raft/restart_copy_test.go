@@ -9,8 +9,8 @@ import (
 // requestCopy returns the answer of holder to a probe in which node 3 requests its missing entries.
 func requestCopy(network *testNetwork, holder NodeID) Message {
 	probe := network.nodes[2].core.newProbe(holder)
-	probe.From, probe.Term, probe.RequestsEntries = 3, 1, true
-	network.deliverMessage(&probe)
+	probe.RequestsEntries = true
+	network.deliverMessage(&Message{Type: MessageProbe, From: 3, To: holder, Term: 1, Probe: probe})
 	return network.nodes[holder-1].core.TakeMessages()[0]
 }
 
@@ -20,11 +20,11 @@ func TestLeaderOmitsConfirmedEntriesFromProbeAnswers(t *testing.T) {
 	committed := network.nodes[0].core.log.getLastPosition()
 	answer := requestCopy(network, 1)
 	require.Empty(t, answer.Entries)
-	require.Equal(t, committed, answer.Committed)
+	require.Equal(t, committed, answer.ProbeResponse.Committed)
 	require.Len(t, requestCopy(network, 2).Entries, 2, "a follower may not know every commit, so it omits no entry")
 
 	network.runScript("split 1 2,3", "propose 1")
 	answer = requestCopy(network, 1)
-	require.Equal(t, committed, answer.Previous)
+	require.Equal(t, committed, answer.ProbeResponse.Previous)
 	require.Len(t, answer.Entries, 1, "the uncommitted entry")
 }

@@ -29,9 +29,9 @@ func TestNodeWithAKnownCommitCannotFoundANewShard(t *testing.T) {
 func TestRestartCheckCoversPeerOutsideTheStoredMembership(t *testing.T) {
 	const holder NodeID = 99
 	core, position := restoreCore(HardState{Term: 1}, Entry{Index: 1, Term: 1}), Position{Index: 1, Term: 1}
-	core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbe, From: holder, To: 1, Term: 1})
+	core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbe, From: holder, To: 1, Term: 1, Probe: &Probe{}})
 	for _, member := range sampleMembership {
-		core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: 1, Nonce: core.nonce, Position: position})
+		core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: 1, ProbeResponse: &ProbeResponse{Nonce: core.nonce, Last: position}})
 	}
 	require.Positive(t, core.getRestartVoteTime(position), "the earliest vote without the answer of the holder")
 
@@ -46,7 +46,8 @@ func TestRestartCheckCoversPeerOutsideTheStoredMembership(t *testing.T) {
 
 	last := Position{Index: 2, Term: 2}
 	core.HandleMessage(clock.Reading{}, &Message{
-		Type: MessageProbeResponse, From: holder, To: 1, Term: 2, Nonce: core.nonce, Position: last, Previous: position, Entries: []Entry{{Index: 2, Term: 2}},
+		Type: MessageProbeResponse, From: holder, To: 1, Term: 2, Entries: []Entry{{Index: 2, Term: 2}},
+		ProbeResponse: &ProbeResponse{Nonce: core.nonce, Last: last, Previous: position},
 	})
 	require.Equal(t, last, core.GetLastPosition())
 }

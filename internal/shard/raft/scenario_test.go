@@ -97,8 +97,8 @@ func (n *testNetwork) runCommand(name string, arguments []string) {
 		n.held = nil
 	case "inject-vote":
 		n.deliverMessage(&Message{
-			Type: MessageVote, From: NodeID(n.parseInteger(arguments[0])), To: NodeID(n.parseInteger(arguments[1])),
-			Term: Term(n.parseInteger(arguments[2])), Position: Position{Index: 100, Term: 1},
+			Type: MessageVote, From: NodeID(n.parseInteger(arguments[0])), To: NodeID(n.parseInteger(arguments[1])), Term: Term(n.parseInteger(arguments[2])),
+			Vote: &VoteRequest{Last: Position{Index: 100, Term: 1}},
 		})
 	case "trace":
 		n.isTracing = arguments[0] == "on"

@@ -38,6 +38,6 @@ func TestErasedTermIsNotReused(t *testing.T) {
 func TestNoVoteForLogWithoutOwnCommit(t *testing.T) {
 	network, leader := createFork(t, erasedWrites...)
 	holder := network.nodes[0].core
-	network.deliverMessage(&Message{Type: MessageVote, From: 4, To: 1, Term: leader.state.Term + 1, Position: leader.log.getLastPosition()})
+	network.deliverMessage(&Message{Type: MessageVote, From: 4, To: 1, Term: leader.state.Term + 1, Vote: &VoteRequest{Last: leader.log.getLastPosition()}})
 	require.Equal(t, None, holder.state.Vote)
 }

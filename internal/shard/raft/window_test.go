@@ -41,14 +41,16 @@ func TestFollowerBoundsUnsyncedEntries(t *testing.T) {
 			for range 2 * maxUnsyncedSize / largeEntrySize {
 				last := core.log.getLastPosition()
 				next := Position{Index: last.Index + 1, Term: last.Term}
-				message := &Message{From: 1, Term: last.Term, Position: last, Committed: next, Entries: []Entry{{Index: next.Index, Term: next.Term, Data: data}}}
+				message := &Message{From: 1, Term: last.Term, Entries: []Entry{{Index: next.Index, Term: next.Term, Data: data}}}
 				switch messageType {
 				case MessageAppend:
+					message.Append = &Append{Previous: last}
 					core.acceptEntries(message)
 				case MessageQueryResponse:
+					message.Report = &CommitReport{Previous: last, Committed: next}
 					core.acceptCommitted(message)
 				default:
-					message.Previous, message.Position = last, next
+					message.ProbeResponse = &ProbeResponse{Previous: last, Last: next}
 					core.copyEntries(message)
 				}
 			}

@@ -51,11 +51,11 @@ func (r *Replica) receiveFollowerTime(response *raft.Message) {
 	if r.clock.peerReadings == nil || response.Type != raft.MessageAppendResponse || !r.core.IsLeader() {
 		return
 	}
-	if previous, found := r.clock.peerReadings[response.From]; found && previous.nonce == response.Nonce {
-		interval := min(response.SenderTime.Sub(previous.peerTime), r.options.Timing.ElectionTimeout)
+	if previous, found := r.clock.peerReadings[response.From]; found && previous.nonce == response.AppendResponse.Nonce {
+		interval := min(response.AppendResponse.SenderTime.Sub(previous.peerTime), r.options.Timing.ElectionTimeout)
 		r.clock.rawOffset += max(0, interval-r.clock.Now().Raw.Sub(previous.ownTime))
 	}
-	r.clock.peerReadings[response.From] = peerReading{response.Nonce, response.SenderTime, r.clock.Now().Raw}
+	r.clock.peerReadings[response.From] = peerReading{response.AppendResponse.Nonce, response.AppendResponse.SenderTime, r.clock.Now().Raw}
 }
 
 // handleClockStop keeps requests from waiting forever while the clocks stand still, and returns

@@ -66,13 +66,13 @@ func (s *supervisedShard) receiveUnverifiedEntry(follower *testNode, damage func
 	require.NoError(follower.t, s.nodes[0].proposeValue())
 	s.runFor(200 * time.Millisecond)
 	for _, encoded := range follower.inbox {
-		var message raft.Message
-		require.NoError(follower.t, raft.DecodeMessage(encoded, &message, raft.NewestProtocolVersion))
-		damage(&message)
+		message, err := new(raft.MessageDecoder).DecodeMessage(encoded, raft.NewestProtocolVersion)
+		require.NoError(follower.t, err)
+		damage(message)
 		for index := range message.Entries {
 			message.Entries[index].Checksum = 0
 		}
-		follower.ReceiveMessage(&message)
+		follower.ReceiveMessage(message)
 	}
 	follower.inbox, follower.iterationDuration = nil, 0
 }
@@ -84,7 +84,10 @@ func TestFollowerWithAnUndetectedDamagedEntryRebuildsItself(t *testing.T) {
 			s := startSupervisedShard(t, 3)
 			s.receiveUnverifiedEntry(s.nodes[2], func(message *raft.Message) {
 				// The follower stores the entry before it learns of the commit.
-				if message.Commit = 0; len(message.Entries) > 0 {
+				if message.Type == raft.MessageAppend {
+					message.Append.Commit = 0
+				}
+				if len(message.Entries) > 0 {
 					message.Entries[0].Data[offset] ^= 0x40
 				}
 			})

@@ -107,13 +107,13 @@ func (r *Replica) recordHash(entry *raft.Entry) {
 }
 
 func (r *Replica) attachHash(message *raft.Message) {
-	attached := r.hashes.confirmed
-	if message.Type == raft.MessageAppendResponse {
-		attached = r.getCurrentHash()
-	} else if message.Type != raft.MessageAppend {
-		return
+	switch message.Type {
+	case raft.MessageAppend:
+		message.Append.Applied, message.Append.StateHash = r.hashes.confirmed.index, r.hashes.confirmed.hash
+	case raft.MessageAppendResponse:
+		current := r.getCurrentHash()
+		message.AppendResponse.Applied, message.AppendResponse.StateHash = current.index, current.hash
 	}
-	message.Applied, message.StateHash = attached.index, attached.hash
 }
 
 // isComparable is false for an index of an earlier epoch, at which the logs may differ.
@@ -128,7 +128,7 @@ func (r *Replica) receiveAgreedHash(message *raft.Message) {
 		return
 	}
 	r.refreshHash()
-	comparer, agreed := &r.hashes, indexedHash{message.Applied, message.StateHash}
+	comparer, agreed := &r.hashes, indexedHash{message.Append.Applied, message.Append.StateHash}
 	if agreed.index <= comparer.newest.index {
 		r.compareWithAgreed(agreed)
 	} else if comparer.awaited.index <= comparer.newest.index {
@@ -151,7 +151,7 @@ func (r *Replica) compareWithAgreed(agreed indexedHash) {
 // receiveFollowerHash handles the hash in the response to an append.
 func (r *Replica) receiveFollowerHash(response *raft.Message) {
 	leader := r.getLeaderHashes()
-	if leader == nil || response.Term != leader.term || !r.isComparable(response.Applied) || !r.isMember(response.From) {
+	if leader == nil || response.Term != leader.term || !r.isComparable(response.AppendResponse.Applied) || !r.isMember(response.From) {
 		return
 	}
 	r.refreshHash()
@@ -159,7 +159,7 @@ func (r *Replica) receiveFollowerHash(response *raft.Message) {
 	if !found {
 		leader.followers = slices.Insert(leader.followers, offset, &followerHashes{id: response.From})
 	}
-	history, reported := &leader.followers[offset].history, indexedHash{response.Applied, response.StateHash}
+	history, reported := &leader.followers[offset].history, indexedHash{response.AppendResponse.Applied, response.AppendResponse.StateHash}
 	isNew := !history.containsHash(reported)
 	history.addHash(reported)
 	r.tallyHash(leader, reported, isNew)

@@ -30,7 +30,7 @@ func TestSeedWaitsForTheLongestPromise(t *testing.T) {
 			runShard(shard, 3*time.Second)
 			observed := seed.getLeadership()
 			if observed.PromiseDuration = promiseDuration; isStored {
-				seed.ReceiveMessage(&raft.Message{Type: raft.MessageAppend, From: 1, To: 2, Term: observed.Term, History: seed.GetHistory(), Duration: promiseDuration})
+				seed.ReceiveMessage(&raft.Message{Type: raft.MessageAppend, From: 1, To: 2, Term: observed.Term, History: seed.GetHistory(), Append: &raft.Append{MaxPromise: promiseDuration}})
 				observed = Leadership{}
 			}
 			require.NoError(t, seed.requestFence(observed))

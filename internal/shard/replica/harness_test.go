@@ -138,9 +138,9 @@ func runShard(shard []*testNode, duration time.Duration) {
 func (n *testNode) runIteration() {
 	n.iterationTime = n.time
 	for _, encoded := range n.inbox {
-		var message raft.Message
-		require.NoError(n.t, raft.DecodeMessage(encoded, &message, raft.NewestProtocolVersion))
-		n.ReceiveMessage(&message)
+		message, err := new(raft.MessageDecoder).DecodeMessage(encoded, raft.NewestProtocolVersion)
+		require.NoError(n.t, err)
+		n.ReceiveMessage(message)
 	}
 	n.inbox = nil
 	for len(n.jobs) > 0 && n.time.Sub(n.jobs[0].startTime) >= n.jobDuration {

@@ -185,7 +185,9 @@ func (r *Replica) isOutOfMemory() bool {
 }
 
 func (r *Replica) attachMemoryReport(message *raft.Message) {
-	message.IsOutOfMemory = message.Type == raft.MessageAppendResponse && r.isOutOfMemory()
+	if message.Type == raft.MessageAppendResponse {
+		message.AppendResponse.IsOutOfMemory = r.isOutOfMemory()
+	}
 }
 
 func (r *Replica) receiveMemoryReport(response *raft.Message) {
@@ -193,7 +195,7 @@ func (r *Replica) receiveMemoryReport(response *raft.Message) {
 	guard.fullFollowers = slices.DeleteFunc(guard.fullFollowers, func(report memoryReport) bool {
 		return report.follower == response.From || r.now >= report.deadline
 	})
-	if response.IsOutOfMemory {
+	if response.AppendResponse.IsOutOfMemory {
 		deadline := r.options.Clock.Now().Raw.Add(max(r.options.Timing.ElectionTimeout/memoryTimeoutDivisor, 2*r.options.Timing.HeartbeatInterval))
 		guard.fullFollowers = append(guard.fullFollowers, memoryReport{response.From, deadline})
 	}

@@ -42,11 +42,11 @@ const (
 // builds the indexes and syncs the file, but a stalled one must not hold the leader forever.
 const maxBusyDuration = 30 * time.Second
 
-func (t *receiveTask) queueChunk(message *raft.Message) {
-	_, isQueued := t.queue[message.Sequence]
-	if offset := message.Sequence - t.nextSequence; !isQueued && (offset == 0 || offset < maxQueuedChunkCount && t.queueSize < maxChunkQueueSize) {
-		t.queue[message.Sequence] = snapshotChunk{data: message.Chunk, isLast: message.IsLast}
-		t.queueSize += len(message.Chunk)
+func (t *receiveTask) queueChunk(chunk *raft.SnapshotChunk) {
+	_, isQueued := t.queue[chunk.Sequence]
+	if offset := chunk.Sequence - t.nextSequence; !isQueued && (offset == 0 || offset < maxQueuedChunkCount && t.queueSize < maxChunkQueueSize) {
+		t.queue[chunk.Sequence] = snapshotChunk{data: chunk.Data, isLast: chunk.IsLast}
+		t.queueSize += len(chunk.Data)
 	}
 }
 
@@ -70,48 +70,60 @@ func (t *receiveTask) markStored(chunks []snapshotChunk) {
 	t.queueSize -= measureChunks(chunks)
 }
 
+// snapshotResponder answers the chunks of one transfer.
+type snapshotResponder struct {
+	replica        *Replica
+	leader         raft.NodeID
+	term           raft.Term
+	transferNumber uint64
+}
+
+func (s snapshotResponder) sendResponse(sequence uint64, isRejected bool) {
+	s.replica.options.Network.Send(&raft.Message{
+		Type: raft.MessageSnapshotResponse, From: s.replica.options.ID, To: s.leader, Term: s.term,
+		SnapshotResponse: &raft.SnapshotResponse{TransferNumber: s.transferNumber, Sequence: sequence, IsRejected: isRejected},
+	})
+}
+
 func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
+	chunk := message.Snapshot
 	if !r.isLoaded || message.Term != r.core.GetTerm() || message.From != r.core.GetLeader() {
 		return
 	}
 	// A delayed append, from before the feature version rose, may have introduced the leader.
-	if message.Snapshot.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() || !r.core.AcceptSnapshot(message.From, message.Snapshot) {
+	if chunk.Metadata.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() || !r.core.AcceptSnapshot(message.From, chunk.Metadata) {
 		return
 	}
-	response := raft.Message{
-		Type: raft.MessageSnapshotResponse, From: r.options.ID, To: message.From, Term: message.Term,
-		Nonce: message.Nonce, Sequence: message.Sequence,
-	}
+	responder := snapshotResponder{r, message.From, message.Term, chunk.TransferNumber}
 	receiver := &r.receiver
-	if r.reportBusyJob(response); receiver.current != nil && receiver.current.isComplete {
+	if r.reportBusyJob(responder); receiver.current != nil && receiver.current.isComplete {
 		return
 	}
-	isNew := message.Term > receiver.term || message.Nonce > receiver.number
-	if isNew && message.Sequence == 0 && message.Snapshot.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {
+	isNew := message.Term > receiver.term || chunk.TransferNumber > receiver.number
+	if isNew && chunk.Sequence == 0 && chunk.Metadata.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {
 		r.beginReceive(message)
 	}
 	task := receiver.current
-	response.IsRejected = task == nil || message.Term != receiver.term || message.Nonce != receiver.number
-	if response.IsRejected || message.Sequence < task.nextSequence {
-		if !response.IsRejected {
-			response.Sequence = task.nextSequence - 1
-		}
-		r.options.Network.Send(&response)
+	if task == nil || message.Term != receiver.term || chunk.TransferNumber != receiver.number {
+		responder.sendResponse(chunk.Sequence, true)
+		return
+	}
+	if chunk.Sequence < task.nextSequence {
+		responder.sendResponse(task.nextSequence-1, false)
 		return
 	}
 	task.deadline = r.options.Clock.Now().Raw.Add(r.options.Timing.ElectionTimeout)
-	task.queueChunk(message)
-	r.storeChunks(task, message.Snapshot, response)
+	task.queueChunk(chunk)
+	r.storeChunks(task, chunk.Metadata, responder)
 }
 
-func (r *Replica) reportBusyJob(response raft.Message) {
+func (r *Replica) reportBusyJob(responder snapshotResponder) {
 	task := r.receiver.current
 	if task == nil || !task.isBusy {
 		return
 	}
 	if age := r.options.Clock.Now().Raw.Sub(task.stepStart); age > r.options.Timing.HeartbeatInterval && age < maxBusyDuration {
-		response.Sequence = raft.BusySequence
-		r.options.Network.Send(&response)
+		responder.sendResponse(raft.BusySequence, false)
 	}
 }
 
@@ -123,11 +135,11 @@ func (r *Replica) beginReceive(message *raft.Message) {
 		task.file.abortFile()
 		task.state.Close()
 	}
-	r.receiver = snapshotReceiver{term: message.Term, number: message.Nonce, current: task}
+	r.receiver = snapshotReceiver{term: message.Term, number: message.Snapshot.TransferNumber, current: task}
 }
 
-// storeChunks stores the queued chunks, and sends response with the sequence number of the last.
-func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata, response raft.Message) {
+// storeChunks stores the queued chunks, and acknowledges the last.
+func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata, responder snapshotResponder) {
 	chunks := task.listNextChunks(chunksPerJob * r.options.SnapshotChunkSize)
 	if task.isBusy || len(chunks) == 0 {
 		return
@@ -163,9 +175,8 @@ func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata,
 			r.installSnapshot(task, metadata)
 		default:
 			task.markStored(chunks)
-			response.Sequence = task.nextSequence - 1
-			r.options.Network.Send(&response)
-			r.storeChunks(task, metadata, response)
+			responder.sendResponse(task.nextSequence-1, false)
+			r.storeChunks(task, metadata, responder)
 		}
 	})
 }

@@ -63,7 +63,7 @@ func (r *Replica) advanceSenders() clock.Instant {
 	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
 		// A follower that has installed this snapshot may already need a newer one.
 		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.CanContinueSnapshot(sender.message.To) ||
-			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Index) || sender.isRejected && r.now >= sender.resendTime
+			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Metadata.Index) || sender.isRejected && r.now >= sender.resendTime
 		if isObsolete = isObsolete || r.isStateDisputed(); isObsolete {
 			r.endJob(&sender.job)
 		}
@@ -99,8 +99,9 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 	}
 	for sender.sentCount < len(sender.chunks) &&
 		(sender.sentCount == 0 || sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < r.core.GetWindowSize(peer)) {
-		message, chunk := sender.message, sender.chunks[sender.sentCount]
-		message.Sequence, message.Chunk, message.IsLast = message.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
+		message, payload, chunk := sender.message, *sender.message.Snapshot, sender.chunks[sender.sentCount]
+		payload.Sequence, payload.Data, payload.IsLast = payload.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
+		message.Snapshot = &payload
 		r.options.Network.Send(&message)
 		sender.sentCount++
 		sender.round = r.core.GetNextRound()
@@ -147,8 +148,8 @@ func (r *Replica) startSender(peer raft.NodeID) {
 	r.core.ReportSnapshotProgress(peer, index, 0)
 	r.transferCount++
 	sender := &snapshotSender{resendTime: beginning, message: raft.Message{
-		Type: raft.MessageSnapshot, From: r.options.ID, To: peer, Term: r.core.GetTerm(), Nonce: r.transferCount,
-		Snapshot: raft.SnapshotMetadata{Position: raft.Position{Index: index}},
+		Type: raft.MessageSnapshot, From: r.options.ID, To: peer, Term: r.core.GetTerm(),
+		Snapshot: &raft.SnapshotChunk{TransferNumber: r.transferCount, Metadata: raft.SnapshotMetadata{Position: raft.Position{Index: index}}},
 	}}
 	sender.cleanUp = func() {
 		if sender.reader != nil {
@@ -159,7 +160,7 @@ func (r *Replica) startSender(peer raft.NodeID) {
 }
 
 func (r *Replica) readChunks(sender *snapshotSender) {
-	index := sender.message.Snapshot.Index
+	index := sender.message.Snapshot.Metadata.Index
 	var chunks []snapshotChunk
 	r.runStep(&sender.job, func() (err error) {
 		if sender.reader == nil {
@@ -185,7 +186,7 @@ func (r *Replica) readChunks(sender *snapshotSender) {
 		case isDamaged && r.snapshots.damagedIndex == 0:
 			r.replaceDamagedSnapshot(index, err)
 		case !r.checkFailure(err):
-			sender.message.Snapshot, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
+			sender.message.Snapshot.Metadata, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
 		}
 	})
 }
@@ -204,18 +205,19 @@ func (r *Replica) replaceDamagedSnapshot(index raft.Index, damage error) {
 // receiveSnapshotResponse drops the chunks up to the acknowledged one. The last chunk gets no
 // response: the transfer ends when the follower acknowledges an append.
 func (r *Replica) receiveSnapshotResponse(response *raft.Message) {
+	ack := response.SnapshotResponse
 	sender := r.findSender(response.From)
-	if sender == nil || sender.isRejected || response.Term != sender.message.Term || response.Nonce != sender.message.Nonce ||
-		response.Sequence < sender.message.Sequence || response.Sequence >= sender.message.Sequence+uint64(len(sender.chunks)) {
+	if sender == nil || sender.isRejected || response.Term != sender.message.Term || ack.TransferNumber != sender.message.Snapshot.TransferNumber ||
+		ack.Sequence < sender.message.Snapshot.Sequence || ack.Sequence >= sender.message.Snapshot.Sequence+uint64(len(sender.chunks)) {
 		return
 	}
-	count := int(response.Sequence-sender.message.Sequence) + 1
-	if sender.isRejected = response.IsRejected; sender.isRejected || includesLastChunk(sender.chunks[:count]) {
+	count := int(ack.Sequence-sender.message.Snapshot.Sequence) + 1
+	if sender.isRejected = ack.IsRejected; sender.isRejected || includesLastChunk(sender.chunks[:count]) {
 		return
 	}
-	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Index, measureChunks(sender.chunks[:count]))
+	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Metadata.Index, measureChunks(sender.chunks[:count]))
 	sender.chunks, sender.sentCount = slices.Delete(sender.chunks, 0, count), max(sender.sentCount-count, 0)
-	sender.message.Sequence, sender.isPipelined = response.Sequence+1, true
+	sender.message.Snapshot.Sequence, sender.isPipelined = ack.Sequence+1, true
 	r.postponeResend(sender)
 }
 

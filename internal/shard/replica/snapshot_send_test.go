@@ -24,7 +24,7 @@ func TestChunksArePipelined(t *testing.T) {
 			return
 		}
 		if message.Type == raft.MessageSnapshot {
-			maxInFlightCount = max(maxInFlightCount, message.Sequence+1-storedCount)
+			maxInFlightCount = max(maxInFlightCount, message.Snapshot.Sequence+1-storedCount)
 		}
 		leader.Send(message)
 	})
@@ -33,7 +33,7 @@ func TestChunksArePipelined(t *testing.T) {
 			follower.Send(message)
 			return
 		}
-		storedCount = message.Sequence + 1
+		storedCount = message.SnapshotResponse.Sequence + 1
 		leader.ReceiveMessage(message)
 	})
 	offerWrites(leader, leader, 12*time.Second)

@@ -105,13 +105,13 @@ func (r *Replica) attachDiskProgress(message *raft.Message) {
 	}
 	if index := r.writes.progress.findDiskIndex(r.options.ID); index >= 0 {
 		if age := r.now.Sub(r.writes.progress.disks[index].time); age < r.options.RequestTimeout {
-			message.DiskProgressAge = max(age, 1)
+			message.AppendResponse.DiskProgressAge = max(age, 1)
 		}
 	}
 }
 
 func (r *Replica) receiveDiskProgress(response *raft.Message) {
-	if response.DiskProgressAge > 0 {
-		r.recordDiskProgress(response.From, r.options.Clock.Now().Raw.Add(-response.DiskProgressAge))
+	if response.AppendResponse.DiskProgressAge > 0 {
+		r.recordDiskProgress(response.From, r.options.Clock.Now().Raw.Add(-response.AppendResponse.DiskProgressAge))
 	}
 }
