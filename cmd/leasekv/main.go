@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.SetVersionTemplate("leasekv {{.Version}}\n")
 	root.SetFlagErrorFunc(describeFlagError)
 	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newGatewayCommand(), newInitCommand(), newAdoptCommand())
-	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(),
+	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(), newShardCommand(),
 		newSettingCommand(), newPlanCommand(), newCertsCommand(), newUserCommand())
 	addCommandGroup(root, "Load and protect its data:", newImportCommand(), newExportCommand(), newFeedCommand(), newBackupCommand(), newArchiveCommand(),
 		newRestoreCommand(), newRecoverCommand(), newMarkRestoredCommand())

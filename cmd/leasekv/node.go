@@ -6,8 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/slotlink"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
@@ -45,6 +47,9 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			}
 			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
 			options.NewMetricsHandler, options.HistoryFile = monitor.NewNodeMetricsHandler, os.Getenv(supervisor.HistoryFileVariable)
+			options.NewSlotClient = func(cluster *topology.Cluster, machineName string) slotlink.Client {
+				return adminclient.NewMachineClient(cluster, machineName)
+			}
 			options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
 			return runNodeWithIdentity(command.Context(), options, identityDirectory, self.Machine)
 		},

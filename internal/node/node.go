@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
+	"github.com/bellhaven-pay/leasekv/internal/node/movehost"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
@@ -79,6 +80,8 @@ type Options struct {
 	AreFilesUnchanged func() bool
 	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
 	NewMetricsHandler adminserver.MetricsHandlerFactory
+	// NewSlotClient, unless nil, lets the node run movers.
+	NewSlotClient movehost.ClientFactory
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -104,6 +107,7 @@ type node struct {
 	coalescer    *coalescer
 
 	members         *members
+	slotTracker     *slotTracker
 	documents       *documentHolder
 	identity        *identityStore
 	epochStore      *epochStore
@@ -213,6 +217,7 @@ func (n *node) openFaultInterceptor() (err error) {
 func (n *node) bindPorts() error {
 	n.members = newMembers(n)
 	n.network = newNetwork(n)
+	n.slotTracker = newSlotTracker(n)
 	if err := n.listenOnPort("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.AcceptConnection); err != nil {
 		return err
 	}
@@ -300,6 +305,7 @@ func (n *node) startAdminServer() error {
 			Security:          n.security,
 			CheckIncarnation:  adminBackend{n}.checkCommandIncarnation,
 			Members:           adminBackend{n},
+			Slots:             slotBackend{adminBackend{n}},
 			Configuration:     n.documents,
 			AreFilesUnchanged: n.options.AreFilesUnchanged,
 			NewMetricsHandler: n.options.NewMetricsHandler,
@@ -348,7 +354,7 @@ func (n *node) processIteration() time.Duration {
 		n.sharedLog.ReportReleasedLogs()
 		n.replica.SetMachineBusy(n.sharedLog.IsMachineBusy())
 	}
-	sleep := min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
+	sleep := min(n.replica.Process(), n.members.processChanges(), n.slotTracker.processChanges(), n.server.Process(), n.network.gossip.Process())
 	n.loop.MutePassiveConns(n.replica.GetBatchDelay())
 	return sleep
 }

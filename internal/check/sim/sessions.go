@@ -115,6 +115,7 @@ func (p *process) runWithLeaseCheckPause(duration time.Duration, task func()) {
 type sessionHost struct{ node *node }
 
 func (h sessionHost) Now() clock.Instant     { return clock.Instant(h.node.cluster.now) }
+func (sessionHost) FindSlotOwner(int) string { return "owner" }
 func (sessionHost) GuessLeader() string      { return "peer" }
 func (sessionHost) CheckMemory([]byte) error { return nil }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -15,9 +14,16 @@ func (d *Document) BuildCluster() (*topology.Cluster, error) {
 	cluster := &topology.Cluster{Incarnation: d.Incarnation}
 	for _, shard := range d.Shards {
 		appendLayout(cluster, shard.Layout)
-		cluster.Slots = append(cluster.Slots, shard.Slots)
 	}
+	d.copySlots(cluster)
 	return cluster.WithMachines(d.Machines).WithSettings(d.ListSettings(false))
+}
+
+func (d *Document) copySlots(cluster *topology.Cluster) {
+	cluster.Slots, cluster.SlotVersions = nil, nil
+	for _, shard := range d.Shards {
+		cluster.Slots, cluster.SlotVersions = append(cluster.Slots, shard.Slots), append(cluster.SlotVersions, shard.SlotVersion)
+	}
 }
 
 func appendLayout(cluster *topology.Cluster, layout topology.Layout) {
@@ -37,14 +43,14 @@ func (d *Document) ApplyToCluster(base *topology.Cluster) (*topology.Cluster, er
 		return nil, fmt.Errorf("the cluster file differs from the stored configuration: shard_count is %d instead of %d", base.ShardCount, len(d.Shards))
 	}
 	cluster := base.AdoptIncarnation(d.Incarnation)
-	layouts, slots := map[int]topology.Layout{}, make([]slot.Set, len(d.Shards))
+	layouts := map[int]topology.Layout{}
 	for index, shard := range d.Shards {
-		if slots[index] = shard.Slots; shard.Layout.Revision.Number > cluster.Revisions[index].Number || cluster.IsUnconfirmed(index) {
+		if shard.Layout.Revision.Number > cluster.Revisions[index].Number || cluster.IsUnconfirmed(index) {
 			layouts[index] = shard.Layout
 		}
 	}
 	cluster = cluster.ReplaceLayouts(layouts).WithMachines(d.Machines)
-	cluster.Slots = slots
+	d.copySlots(cluster)
 	if shared := d.ListSettings(true); len(shared) > 0 {
 		return cluster.WithSettings(shared)
 	}
@@ -57,7 +63,7 @@ func (d *Document) BuildGroup(cluster *topology.Cluster) *topology.Cluster {
 	group := *cluster
 	group.ShardCount, group.Incarnation, group.MemoryLimit = 1, d.GetGroupID(), kv.MaxMemoryUsage
 	group.MonitorPort, group.GatewayPort, group.LeaderZone = 0, 0, ""
-	group.Nodes, group.Revisions, group.PreferredLeaders, group.Slots, group.Unconfirmed = nil, nil, nil, nil, nil
+	group.Nodes, group.Revisions, group.PreferredLeaders, group.Slots, group.SlotVersions, group.Unconfirmed = nil, nil, nil, nil, nil, nil
 	appendLayout(&group, d.Group)
 	for index, node := range group.Nodes {
 		if machine, found := cluster.FindMachine(node.Machine); found && (d.Group.Revision.Number == 0 || machine.Host == node.Host) {
@@ -73,12 +79,13 @@ func (d *Document) GetGroupID() raft.HistoryID {
 }
 
 // ConcernsNodes reports whether a node that has previous needs d. Every node decodes the whole document, so progress
-// does not count, and drains and preferred leaders of other shards count only once no plan changes them any more.
+// does not count, and slots, drains and preferred leaders of other shards count only once no plan changes them any more.
 func (d *Document) ConcernsNodes(previous *Document) bool {
 	isChanging := slices.ContainsFunc(d.Plans, func(plan Plan) bool { return len(plan.Changes) > 0 })
+	isMoving := slices.ContainsFunc(d.Plans, func(plan Plan) bool { return len(plan.Moves) > 0 })
 	hasEqualShards := slices.EqualFunc(d.Shards, previous.Shards, func(a, b Shard) bool {
 		hasEqualMembers := HasReached(a.Layout, b.Layout) && HasReached(b.Layout, a.Layout)
-		return slices.Equal(a.Slots, b.Slots) && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
+		return (a.SlotVersion == b.SlotVersion && slices.Equal(a.Slots, b.Slots) || isMoving) && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
 	})
 	return !hasEqualShards || d.GetGroupID() != previous.GetGroupID() || d.Group.Revision != previous.Group.Revision || previous.Revision.Index == 0 && d.Revision.Index > 0 ||
 		d.Users != previous.Users || !slices.Equal(d.Settings, previous.Settings) || !slices.Equal(d.Machines, previous.Machines)

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -59,6 +60,8 @@ type Document struct {
 	LastNodeID  raft.NodeID
 	LastShardID int
 	LastPlanID  uint64
+	// LastMoveID is 0 until a plan may have given a shard a slot table.
+	LastMoveID kv.MoveID
 }
 
 // Shard is one Raft group with data. Its ID is Layout.Shard.
@@ -66,6 +69,8 @@ type Shard struct {
 	// Layout is the newest one that the shard is known to have committed.
 	Layout topology.Layout
 	Slots  slot.Set
+	// SlotVersion is the slot.Claim.Version of Slots. It is 0 until the shard is known to have a slot table.
+	SlotVersion uint64
 }
 
 // GetRevision returns the zero value for a nil document.
@@ -179,5 +184,5 @@ func (d *Document) Validate() error {
 			return fmt.Errorf("plan %d changes the unknown shard %d", plan.ID, change.Shard)
 		}
 	}
-	return nil
+	return d.validateMoves()
 }

@@ -58,12 +58,25 @@ var layoutFields = wire.TaggedFields[topology.Layout]{
 	wire.NewRepeatedField(6, func(l *topology.Layout) *[]topology.Node { return &l.Nodes }, nodeFields),
 }
 
+var rangeFields = wire.TaggedFields[slot.Range]{
+	wire.NewUintField(1, slot.Count-1, func(r *slot.Range) *int { return &r.First }),
+	wire.NewUintField(2, slot.Count-1, func(r *slot.Range) *int { return &r.Last }),
+}
+
 var shardFields = wire.TaggedFields[Shard]{
 	wire.NewMessageField(1, func(s *Shard) *topology.Layout { return &s.Layout }, layoutFields),
-	wire.NewRepeatedField(2, func(s *Shard) *slot.Set { return &s.Slots }, wire.TaggedFields[slot.Range]{
-		wire.NewUintField(1, slot.Count-1, func(r *slot.Range) *int { return &r.First }),
-		wire.NewUintField(2, slot.Count-1, func(r *slot.Range) *int { return &r.Last }),
-	}),
+	wire.NewRepeatedField(2, func(s *Shard) *slot.Set { return &s.Slots }, rangeFields),
+	wire.NewUintField(3, math.MaxUint64, func(s *Shard) *uint64 { return &s.SlotVersion }),
+}
+
+var moveFields = wire.TaggedFields[Move]{
+	wire.NewUintField(1, slot.Count-1, func(m *Move) *int { return &m.SourceShard }),
+	wire.NewUintField(2, slot.Count-1, func(m *Move) *int { return &m.TargetShard }),
+	wire.NewRepeatedField(3, func(m *Move) *slot.Set { return &m.Slots }, rangeFields),
+	wire.NewUintField(4, math.MaxUint64, func(m *Move) *kv.MoveID { return &m.ID }),
+	wire.NewUintField(5, raft.MaxEpoch, func(m *Move) *raft.Epoch { return &m.SourceEpoch }),
+	wire.NewUintField(6, raft.MaxEpoch, func(m *Move) *raft.Epoch { return &m.TargetEpoch }),
+	wire.NewUintField(7, math.MaxInt, func(m *Move) *int { return &m.FailureCount }),
 }
 
 var settingFields = wire.TaggedFields[Setting]{
@@ -98,6 +111,7 @@ var planFields = wire.TaggedFields[Plan]{
 	wire.NewRepeatedField(14, func(p *Plan) *[]string { return &p.Log }, wire.TaggedFields[string]{wire.NewStringField(1, func(line *string) *string { return line })}),
 	wire.NewUintField(15, math.MaxInt, func(p *Plan) *int { return &p.LineCount }),
 	wire.NewUintField(16, math.MaxUint16, func(p *Plan) *int { return &p.BasePort }),
+	wire.NewRepeatedField(30, func(p *Plan) *[]Move { return &p.Moves }, moveFields),
 }
 
 var documentFields = wire.TaggedFields[Document]{
@@ -113,6 +127,7 @@ var documentFields = wire.TaggedFields[Document]{
 	wire.NewUintField(10, math.MaxUint32, func(d *Document) *raft.NodeID { return &d.LastNodeID }),
 	wire.NewUintField(11, math.MaxInt32, func(d *Document) *int { return &d.LastShardID }),
 	wire.NewUintField(12, math.MaxUint64, func(d *Document) *uint64 { return &d.LastPlanID }),
+	wire.NewUintField(20, math.MaxUint64, func(d *Document) *kv.MoveID { return &d.LastMoveID }),
 }
 
 // Clone returns a deep copy.

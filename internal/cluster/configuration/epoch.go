@@ -13,6 +13,7 @@ const (
 	// A recovery skips these IDs, which the lost revisions may have planned. A plan uses about one node ID for each shard.
 	skippedPlanCount    = 100
 	skippedShardIDCount = 256
+	skippedMoveIDCount  = 1_000_000
 	// epochsPerSecond makes it unlikely that concurrent recoveries choose the same epoch.
 	epochsPerSecond = 1_000_000
 )
@@ -69,6 +70,9 @@ func (d *Document) StartEpoch(recovery Recovery) (*Document, error) {
 		next.LastNodeID += raft.NodeID(skippedPlanCount * len(next.Shards))
 	}
 	next.LastShardID += skippedShardIDCount
+	if next.LastMoveID > 0 {
+		next.LastMoveID += skippedMoveIDCount
+	}
 	next.LastPlanID += skippedPlanCount
 	next.AddMarkingPlan("recover")
 	return next, next.placeGroup(recovery.IsRunning)

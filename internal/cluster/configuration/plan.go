@@ -22,6 +22,8 @@ const (
 	KindAttributes PlanKind = "attributes"
 	// KindSettings restarts the nodes that run with other settings than the document's.
 	KindSettings PlanKind = "settings"
+	// KindSlots moves slots, and adds and retires shards. At most one such plan runs.
+	KindSlots PlanKind = "slots"
 )
 
 const (
@@ -47,6 +49,8 @@ type Plan struct {
 	// DrainedMachine, unless empty, has IsDrained copied to its nodes.
 	DrainedMachine string
 	IsDrained      bool
+	// Moves holds those that are not finished.
+	Moves []Move
 
 	IsCancelled, HasEnded bool
 	// IsDeferred is true while the plan waits only for machines that are down.
@@ -193,7 +197,8 @@ func (d *Document) CancelPlan(plan *Plan) {
 	if plan.IsCancelled || plan.HasEnded {
 		return
 	}
-	plan.IsCancelled, plan.StepCount = true, plan.DoneCount+len(plan.Changes)
+	plan.DropWaitingMoves()
+	plan.IsCancelled, plan.StepCount = true, plan.DoneCount+len(plan.Changes)+len(plan.Moves)
 	for index := range plan.Changes {
 		change := &plan.Changes[index]
 		change.MinRevision, change.PreferredLeader = d.FindLayout(change.Shard).Revision.Number+1, raft.None

@@ -104,9 +104,12 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 }
 
 // IsFromMachine reports whether request has a machine's certificate as its only credentials.
-func (g *Guard) IsFromMachine(request *http.Request) bool {
+func (g *Guard) IsFromMachine(request *http.Request) bool { return g.IsFromNamedMachine(request, "") }
+
+// IsFromNamedMachine is IsFromMachine for one machine, unless name is empty.
+func (g *Guard) IsFromNamedMachine(request *http.Request, name string) bool {
 	_, _, hasSecret := request.BasicAuth()
-	return !hasSecret && request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, "") == nil
+	return !hasSecret && request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, name) == nil
 }
 
 // authenticateRequest accepts a user's secret, or a machine's certificate, which may only read.

@@ -61,8 +61,9 @@ type Cluster struct {
 	// PreferredLeaders and Revisions are indexed by shard.
 	PreferredLeaders []raft.NodeID
 	Revisions        []Revision
-	// Slots is indexed by shard. It is nil in a cluster file, whose shards own even ranges.
-	Slots []slot.Set
+	// Slots and their SlotVersions are indexed by shard. They are nil in a cluster file, whose shards own even ranges.
+	Slots        []slot.Set
+	SlotVersions []uint64
 	// Incarnation identifies the init or full restore to which the layouts belong. It is 0 if that is
 	// unknown, and in a cluster that release 0.1.0 created.
 	Incarnation raft.HistoryID

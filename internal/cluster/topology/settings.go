@@ -110,7 +110,7 @@ func (c *Cluster) WithSettings(settings Settings) (*Cluster, error) {
 	b.addTiming(file.Timing)
 	result := &b.cluster
 	result.Machines, result.Nodes, result.PreferredLeaders, result.Revisions, result.Slots = c.Machines, c.Nodes, c.PreferredLeaders, c.Revisions, c.Slots
-	result.BaseDirectory, result.Incarnation, result.Unconfirmed = c.BaseDirectory, c.Incarnation, c.Unconfirmed
+	result.BaseDirectory, result.Incarnation, result.Unconfirmed, result.SlotVersions = c.BaseDirectory, c.Incarnation, c.Unconfirmed, c.SlotVersions
 	b.checkMachinePorts()
 	return result, b.err
 }

@@ -4,16 +4,20 @@ import "github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 
 // BuildSlotMap returns the cluster's assignment of slots to shards. It visits every slot, so callers keep the result.
 func (c *Cluster) BuildSlotMap() *slot.Map {
+	return slot.NewClaimedMap(c.ShardCount, c.ListSlotClaims())
+}
+
+// ListSlotClaims returns a new slice whose claims cover every slot once.
+func (c *Cluster) ListSlotClaims() []slot.Claim {
 	if c.Slots == nil {
-		return slot.NewEvenMap(c.ShardCount)
+		return slot.NewEvenMap(c.ShardCount).ListClaims()
 	}
-	var owners [slot.Count]uint16
+	claims := make([]slot.Claim, len(c.Slots))
 	for shard, slots := range c.Slots {
-		for _, slotRange := range slots {
-			for index := slotRange.First; index <= slotRange.Last; index++ {
-				owners[index] = uint16(shard)
-			}
-		}
+		claims[shard] = slot.Claim{Shard: shard, Slots: slots}
 	}
-	return slot.NewMap(c.ShardCount, func(index int) int { return int(owners[index]) })
+	for shard, version := range c.SlotVersions {
+		claims[shard].Version = version
+	}
+	return claims
 }

@@ -61,6 +61,9 @@ func newHandler(options Options) *handler {
 	if options.Configuration != nil {
 		h.addConfigurationRoutes()
 	}
+	if options.Slots != nil {
+		h.addSlotRoutes()
+	}
 	if options.EnableFaults {
 		h.routes.Handle("GET "+adminapi.FaultsPath, HandleQuery(h.Backend.GetFaults))
 		h.routes.Handle("POST "+adminapi.FaultsPath, HandleCommand(h.Backend.SetFaults))
@@ -131,8 +134,15 @@ func HandleQuery[Response any](query func(context.Context) (Response, error)) ht
 	}
 }
 
-// HandleCommand returns a handler that passes a JSON body to command. The required media type excludes the forms of web pages.
+// HandleCommand returns a handler that passes a JSON body to command.
 func HandleCommand[Request any](command func(context.Context, Request) error) http.HandlerFunc {
+	return handleCall(func(ctx context.Context, body Request) (adminapi.EmptyBody, error) {
+		return adminapi.EmptyBody{}, command(ctx, body)
+	})
+}
+
+// handleCall is HandleCommand with a result. The required media type excludes the forms of web pages.
+func handleCall[Request, Response any](call func(context.Context, Request) (Response, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != adminapi.ContentType {
 			writeError(writer, http.StatusUnsupportedMediaType, fmt.Errorf("header Content-Type %q must be %s", mediaType, adminapi.ContentType))
@@ -145,7 +155,7 @@ func HandleCommand[Request any](command func(context.Context, Request) error) ht
 			writeError(writer, http.StatusBadRequest, fmt.Errorf("body must be valid JSON of at most %d bytes: %w", adminapi.MaxBodySize, err))
 			return
 		}
-		HandleQuery(func(ctx context.Context) (adminapi.EmptyBody, error) { return adminapi.EmptyBody{}, command(ctx, body) })(writer, request)
+		HandleQuery(func(ctx context.Context) (Response, error) { return call(ctx, body) })(writer, request)
 	}
 }
 

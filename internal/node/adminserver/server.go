@@ -31,9 +31,10 @@ type Options struct {
 	Backend       Backend
 	// Security is nil unless the cluster is secured.
 	Security *security.Store
-	// Members and Configuration may be nil.
+	// Members, Configuration and Slots may be nil.
 	Members       MemberBackend
 	Configuration ConfigurationBackend
+	Slots         SlotBackend
 	// CheckIncarnation, unless nil, returns an error if a command of that incarnation must not change the node.
 	CheckIncarnation func(raft.HistoryID) error
 	// AreFilesUnchanged, unless nil, reports whether a new process would read the same binary and cluster file.

@@ -21,6 +21,7 @@ const (
 
 // Options configures a Gossip.
 type Options struct {
+	// ShardCount is that of the cluster at its init. The table also takes the hints of later shards.
 	ShardCount int
 	// Send transmits payload to a peer. It copies payload before it returns, and may drop it.
 	Send func(peer raft.NodeID, payload []byte)
@@ -48,6 +49,10 @@ type link struct {
 	retryTime                      time.Time // zero if the peer has echoed every hint
 }
 
+func (l *link) extendLists(minLength int) {
+	l.sentVersions, l.receivedVersions = extendList(l.sentVersions, minLength), extendList(l.receivedVersions, minLength)
+}
+
 // Gossip floods hints. A node sends each new hint once over every link, including the one on which it
 // arrived. That echo is the acknowledgement, so lost messages are repaired and an idle cluster sends nothing.
 type Gossip struct {
@@ -69,7 +74,7 @@ func NewGossip(options Options) *Gossip {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	return &Gossip{options: options, table: Table{hints: make([]Hint, 2*options.ShardCount)}}
+	return &Gossip{options: options, table: Table{hints: make([]Hint, 2*options.ShardCount), initialShardCount: options.ShardCount}}
 }
 
 // GetTable returns the table that the Gossip keeps up to date.
@@ -88,8 +93,10 @@ func (g *Gossip) PublishLeader(shard int, leader raft.NodeID, term raft.Term) {
 }
 
 // PublishHint records hint, unless its version or a later one is known.
-func (g *Gossip) PublishHint(shard int, hint Hint) {
-	if g.table.updateHint(shard, hint) {
+func (g *Gossip) PublishHint(shard int, hint Hint) { g.storeHint(g.table.getHintIndex(shard), hint) }
+
+func (g *Gossip) storeHint(index int, hint Hint) {
+	if g.table.updateHint(index, hint) {
 		g.hasChanges = true
 	}
 }
@@ -112,8 +119,7 @@ func (g *Gossip) findOrAddLink(peer raft.NodeID) *link {
 			return candidate
 		}
 	}
-	hintCount := len(g.table.hints)
-	added := &link{peer: peer, sentVersions: make([]Version, hintCount), receivedVersions: make([]Version, hintCount)}
+	added := &link{peer: peer}
 	g.links = append(g.links, added)
 	g.hasChanges = true
 	return added
@@ -121,14 +127,15 @@ func (g *Gossip) findOrAddLink(peer raft.NodeID) *link {
 
 // ReceiveMessage handles a payload from peer. A malformed payload changes nothing.
 func (g *Gossip) ReceiveMessage(peer raft.NodeID, payload []byte) error {
-	if err := decodeMessage(payload, len(g.table.hints), &g.message); err != nil {
+	if err := decodeMessage(payload, maxHintCount, &g.message); err != nil {
 		return err
 	}
 	g.counters.ReceivedMessages++
 	g.counters.ReceivedBytes += uint64(len(payload))
 	source := g.findOrAddLink(peer)
 	for _, item := range g.message.entries {
-		g.PublishHint(item.index, item.hint)
+		g.storeHint(item.index, item.hint)
+		source.extendLists(item.index + 1)
 		source.receivedVersions[item.index] = max(source.receivedVersions[item.index], item.hint.Version)
 		if g.message.isRetry {
 			source.sentVersions[item.index] = 0
@@ -174,6 +181,7 @@ func (g *Gossip) sendRound(now time.Time) {
 // updateLink sends the hints that target has not been sent, or has not echoed by its retryTime.
 func (g *Gossip) updateLink(target *link, now time.Time) {
 	isRetryDue := !target.retryTime.IsZero() && !now.Before(target.retryTime)
+	target.extendLists(len(g.table.hints))
 	isEchoMissing, dataSize := false, 0
 	g.message = message{entries: g.message.entries[:0]}
 	for index, hint := range g.table.hints {

@@ -3,6 +3,7 @@ package hints
 import (
 	"fmt"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -10,6 +11,7 @@ import (
 const (
 	formatVersion = 2
 	minEntrySize  = 4
+	maxHintCount  = 2 * slot.Count
 )
 
 type entry struct {
@@ -59,7 +61,7 @@ func decodeMessage(payload []byte, hintCount int, target *message) error {
 // DecodeHints returns the hints in the payload of a Gossip, by shard.
 func DecodeHints(payload []byte, shardCount int) (map[int]Hint, error) {
 	var decoded message
-	if err := decodeMessage(payload, 2*shardCount, &decoded); err != nil {
+	if err := decodeMessage(payload, maxHintCount, &decoded); err != nil {
 		return nil, err
 	}
 	hints := map[int]Hint{}

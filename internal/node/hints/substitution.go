@@ -5,7 +5,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// Each shard has a second hint, at the index shard count + shard, which can change within a term. Its Data
+// Each shard has a second hint, which can change within a term. Its Data
 // is the term and the unreachable nodes as varints, or empty once the leader has withdrawn it. A leader lists its
 // failed followers in the same form, followed by leaderMarker.
 const leaderMarker = 1
@@ -20,11 +20,16 @@ type Substitution struct {
 	Unreachable []raft.NodeID
 }
 
-func (t *Table) getSubstitutionIndex(shard int) int { return len(t.hints)/2 + shard }
+func (t *Table) getSubstitutionIndex(shard int) int {
+	if shard < t.initialShardCount {
+		return t.initialShardCount + shard
+	}
+	return 2*shard + 1
+}
 
 // GetSubstitution returns the substitution for the newest known leader of shard.
 func (t *Table) GetSubstitution(shard int) Substitution {
-	hint := t.hints[t.getSubstitutionIndex(shard)]
+	hint := t.getElement(t.getSubstitutionIndex(shard))
 	if hint.Data == "" {
 		return Substitution{}
 	}
@@ -72,6 +77,6 @@ func (g *Gossip) WithdrawSubstitution(shard int, leader raft.NodeID) {
 
 func (g *Gossip) replaceSubstitution(shard int, publisher raft.NodeID, data string) {
 	index := g.table.getSubstitutionIndex(shard)
-	counter := g.table.hints[index].Version>>publisherBits + 1
-	g.PublishHint(index, Hint{Leader: publisher, Version: counter<<publisherBits | Version(publisher), Data: data})
+	counter := g.table.getElement(index).Version>>publisherBits + 1
+	g.storeHint(index, Hint{Leader: publisher, Version: counter<<publisherBits | Version(publisher), Data: data})
 }

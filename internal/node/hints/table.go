@@ -30,22 +30,43 @@ func (h Hint) HasLeader() bool { return h.GetTerm() > h.GetTerm().GetEpoch().Get
 
 // Table holds the hint with the highest version for each shard.
 type Table struct {
-	hints   []Hint
-	version uint64
+	// hints has two elements for each shard. Their indexes are part of the messages, so they depend only on initialShardCount.
+	hints             []Hint
+	initialShardCount int
+	version           uint64
 }
 
 // GetHint returns the hint for shard.
-func (t *Table) GetHint(shard int) Hint { return t.hints[shard] }
+func (t *Table) GetHint(shard int) Hint { return t.getElement(t.getHintIndex(shard)) }
+
+func (t *Table) getHintIndex(shard int) int {
+	if shard < t.initialShardCount {
+		return shard
+	}
+	return 2 * shard
+}
+
+func (t *Table) getElement(index int) Hint {
+	if index >= len(t.hints) {
+		return Hint{}
+	}
+	return t.hints[index]
+}
 
 // GetVersion returns a number that increases whenever a hint changes.
 func (t *Table) GetVersion() uint64 { return t.version }
 
 // updateHint stores hint if it names a leader and has a higher version, and reports whether it did.
-func (t *Table) updateHint(shard int, hint Hint) bool {
-	if hint.Leader == raft.None || hint.Version <= t.hints[shard].Version {
+func (t *Table) updateHint(index int, hint Hint) bool {
+	if hint.Leader == raft.None || hint.Version <= t.getElement(index).Version {
 		return false
 	}
-	t.hints[shard] = hint
+	t.hints = extendList(t.hints, index+1)
+	t.hints[index] = hint
 	t.version++
 	return true
+}
+
+func extendList[T any](list []T, minLength int) []T {
+	return append(list, make([]T, max(0, minLength-len(list)))...)
 }

@@ -107,21 +107,27 @@ func appendSlotRange(output []byte, slots slot.Range) []byte {
 	return resp.AppendInteger(resp.AppendInteger(output, int64(slots.First)), int64(slots.Last))
 }
 
-// encodeSlots lists the ranges in slot order. Unless a range's index is the number of its shard, its master
-// states that number in the metadata map that Redis 7 added to the format.
+// encodeSlots lists the ranges in slot order. Unless a range's index is the number of its shard and its
+// version is 0, its master states them in the metadata map that Redis 7 added to the format.
 func encodeSlots(slotMap *slot.Map, shards []shardView, version resp.Version) []byte {
 	var entries []byte
 	rangeCount := 0
-	for slots, shard := range slotMap.IterateRanges() {
+	for _, run := range slotMap.ListRuns() {
+		slots, shard := run.Range, run.Shard
 		nodes := shards[shard].nodes[:shards[shard].onlineCount]
 		entries = appendSlotRange(resp.AppendArrayHeader(entries, 2+len(nodes)), slots)
 		for index, node := range nodes {
-			if index > 0 || shard == rangeCount {
+			if index > 0 || shard == rangeCount && run.Version == 0 {
 				entries = appendSlotNode(resp.AppendArrayHeader(entries, 3), node)
 				continue
 			}
 			entries = appendSlotNode(resp.AppendArrayHeader(entries, 4), node)
-			entries = appendTextField(resp.AppendMapHeader(entries, version, 1), "shard", strconv.Itoa(shard))
+			if run.Version == 0 {
+				entries = resp.AppendMapHeader(entries, version, 1)
+			} else {
+				entries = appendTextField(resp.AppendMapHeader(entries, version, 2), "version", strconv.FormatUint(run.Version, 10))
+			}
+			entries = appendTextField(entries, "shard", strconv.Itoa(shard))
 		}
 		rangeCount++
 	}

@@ -88,7 +88,7 @@ func New(options Options) *NodeServer {
 	if options.SharedReads != nil {
 		s.linkToken = readlink.ProcessToken(max(rand.Int64(), 1))
 	}
-	s.setSlotMap(options.Cluster.BuildSlotMap())
+	s.SetSlotMap(options.Cluster.BuildSlotMap())
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
 		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address, NodeCount: len(s.directory.nodes),
@@ -102,8 +102,10 @@ func New(options Options) *NodeServer {
 	return s
 }
 
-func (s *NodeServer) setSlotMap(slotMap *slot.Map) {
+// SetSlotMap replaces the map for redirects and clients. The replica's slot table, if it has one, still decides what the node serves.
+func (s *NodeServer) SetSlotMap(slotMap *slot.Map) {
 	s.slotMap, s.slots, s.slotMaps = slotMap, slotMap.GetSlots(s.self.shard), slotMapCache{}
+	s.nextPollTime = time.Time{}
 }
 
 // HasLateRefreshClient returns session.Group.HasLateRefreshClient.

@@ -23,6 +23,13 @@ func (h sessionHost) FindOtherLeader(route replica.Route) string {
 
 func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() }
 
+func (h sessionHost) FindSlotOwner(number int) string {
+	if h.slots.Contains(number) {
+		return ""
+	}
+	return h.chooseMaster(h.slotMap.FindShard(number)).address
+}
+
 func (h sessionHost) CheckMemory(command []byte) error {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
 	err := h.replica.CheckMachineMemory()

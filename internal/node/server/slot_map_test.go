@@ -20,7 +20,7 @@ func TestStoredKeyOfALostSlotIsRedirected(t *testing.T) {
 		}
 		return 0
 	})
-	h.callOnLoop(func() { h.server.setSlotMap(slotMap) })
+	h.callOnLoop(func() { h.server.SetSlotMap(slotMap) })
 	client.runScript(`GET b => -MOVED 3300 ...
 		GET c => 2
 		GET a => nil

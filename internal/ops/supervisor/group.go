@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -86,10 +88,12 @@ func (s *nodeSet) updateReconciler(ctx context.Context, machineName string) erro
 	if err != nil {
 		return err
 	}
+	executors := member.ListExecutors()
+	executors[configuration.KindSlots] = reshard.ExecutePlan
 	ctx, stop := context.WithCancel(ctx)
 	s.reconciler = &runningReconciler{machineName, document.GetGroupID(), store, stop}
 	s.group.Go(func() error {
-		(&reconciler.Reconciler{Store: store, Executors: member.ListExecutors(), Logger: s.Logger}).RunPlans(ctx)
+		(&reconciler.Reconciler{Store: store, Executors: executors, Logger: s.Logger}).RunPlans(ctx)
 		return nil
 	})
 	return nil

@@ -36,7 +36,7 @@ type StepKind uint8
 const (
 	// StepAdopt creates the slot table, which serves Slots.
 	StepAdopt StepKind = iota
-	// StepBegin makes an idle shard the source of Slots.
+	// StepBegin makes an idle shard the source of Slots. It uses Target.
 	StepBegin
 	// StepOpen makes an idle shard the target of Slots. It uses ExportID, Position, SourceTime and ReservedSize.
 	StepOpen
@@ -78,23 +78,24 @@ type MoveStep struct {
 	SourceTime   raft.LogTime
 	ReservedSize int64
 	Data         []byte
+	Target       MoveTarget
 }
 
 // AppendCommand appends the OpMoveStep of m.
 func (m *MoveStep) AppendCommand(buffer []byte) []byte {
-	encoded := appendSlotSet(wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.ID), m.Epoch), m.Slots)
+	encoded := slot.AppendSet(wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.ID), m.Epoch), m.Slots)
 	encoded = wire.AppendBool(wire.AppendUint(wire.AppendUint(encoded, m.ExportID), m.Number), m.IsLast)
 	encoded = binary.AppendVarint(m.NextPosition.appendPosition(m.Position.appendPosition(encoded)), int64(m.SourceTime))
-	return AppendCommand(buffer, &Command{Op: OpMoveStep, Expected: wire.AppendBytes(wire.AppendUint(encoded, m.ReservedSize), m.Data)})
+	return AppendCommand(buffer, &Command{Op: OpMoveStep, Expected: m.Target.appendTarget(wire.AppendBytes(wire.AppendUint(encoded, m.ReservedSize), m.Data))})
 }
 
 func decodeMoveStep(data []byte) (*MoveStep, error) {
 	reader := wire.NewReader(data)
 	step := &MoveStep{
-		Kind: StepKind(reader.ReadBounded(uint64(StepEndPurge))), ID: MoveID(reader.ReadUint()), Epoch: raft.Epoch(reader.ReadUint()), Slots: readSlotSet(&reader),
+		Kind: StepKind(reader.ReadBounded(uint64(StepEndPurge))), ID: MoveID(reader.ReadUint()), Epoch: raft.Epoch(reader.ReadUint()), Slots: slot.ReadSet(&reader),
 		ExportID: reader.ReadUint(), Number: reader.ReadUint(), IsLast: reader.ReadBool(),
 		Position: readPosition(&reader), NextPosition: readPosition(&reader), SourceTime: raft.LogTime(reader.ReadInt()),
-		ReservedSize: readAmount(&reader), Data: reader.ReadBytes(),
+		ReservedSize: readAmount(&reader), Data: reader.ReadBytes(), Target: readTarget(&reader),
 	}
 	if step.Kind < StepPurge && step.ID == 0 {
 		reader.Fail("a step of kind %d has no ID", step.Kind)
@@ -188,7 +189,7 @@ func (t *slotTable) beginMove(step *MoveStep, requiredState SlotState, phase Mov
 	if step.ID <= t.HighestID && defect.Move != defect.LowerMoveIDAccepted || !t.CanBegin(step.Slots, requiredState) {
 		return false
 	}
-	t.HighestID, t.Move = step.ID, Move{ID: step.ID, Phase: phase, Slots: step.Slots}
+	t.HighestID, t.Move = step.ID, Move{ID: step.ID, Phase: phase, Slots: step.Slots, Target: step.Target}
 	return true
 }
 

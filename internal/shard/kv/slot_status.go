@@ -55,11 +55,27 @@ const (
 // IsImport reports whether p is a phase of the target.
 func (p MovePhase) IsImport() bool { return p == PhaseCopying || p == PhaseFollowing }
 
+// MoveTarget lets the source of a move redirect its clients, and complete the move, without the configuration group.
+type MoveTarget struct {
+	Shard int
+	Epoch raft.Epoch
+}
+
+func (t MoveTarget) appendTarget(buffer []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(buffer, t.Shard), t.Epoch)
+}
+
+func readTarget(reader *wire.Reader) MoveTarget {
+	return MoveTarget{int(reader.ReadBounded(slot.Count - 1)), raft.Epoch(reader.ReadUint())}
+}
+
 // Move is the one move or reassignment in which a shard takes part. The zero value is none.
 type Move struct {
 	ID    MoveID
 	Phase MovePhase
 	Slots slot.Set
+	// Target is set at the source.
+	Target MoveTarget
 	// Position is the first effect that the target lacks. At the source, it is that of StepRelease.
 	Position EffectPosition
 
@@ -104,6 +120,15 @@ func (s *SlotStatus) ListSlots(states ...SlotState) (slots slot.Set) {
 		}
 	}
 	return slots
+}
+
+// BuildClaim returns the served slots of a status of shard. The shard can release them only under a higher ID than the claim's version.
+func (s *SlotStatus) BuildClaim(shard int) slot.Claim {
+	claim := slot.Claim{Shard: shard, Slots: s.ListSlots(SlotServed)}
+	for _, run := range s.Runs {
+		claim.Version = max(claim.Version, uint64(run.Version))
+	}
+	return claim
 }
 
 // GetPhase returns PhaseIdle unless the shard takes part in id.
@@ -156,9 +181,9 @@ func (s *SlotStatus) appendStatus(buffer []byte) []byte {
 		buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, run.Last-run.First), run.State), run.Version)
 	}
 	move := &s.Move
-	buffer = move.Position.appendPosition(appendSlotSet(wire.AppendUint(wire.AppendUint(buffer, move.ID), move.Phase), move.Slots))
+	buffer = move.Position.appendPosition(slot.AppendSet(wire.AppendUint(wire.AppendUint(buffer, move.ID), move.Phase), move.Slots))
 	buffer = binary.AppendVarint(wire.AppendUint(wire.AppendUint(buffer, move.ExportID), move.ChunkCount), int64(move.TimeOffset))
-	return wire.AppendUint(wire.AppendBytes(wire.AppendUint(buffer, move.ReservedSize), move.Remainder), move.ReleaseTime)
+	return move.Target.appendTarget(wire.AppendUint(wire.AppendBytes(wire.AppendUint(buffer, move.ReservedSize), move.Remainder), move.ReleaseTime))
 }
 
 // decodeSlotStatus returns a value that does not alias data.
@@ -173,30 +198,12 @@ func decodeSlotStatus(data []byte) (SlotStatus, error) {
 		first = last + 1
 	}
 	status.Move = Move{
-		ID: MoveID(reader.ReadUint()), Phase: MovePhase(reader.ReadBounded(uint64(PhaseFenced))), Slots: readSlotSet(&reader), Position: readPosition(&reader),
+		ID: MoveID(reader.ReadUint()), Phase: MovePhase(reader.ReadBounded(uint64(PhaseFenced))), Slots: slot.ReadSet(&reader), Position: readPosition(&reader),
 		ExportID: reader.ReadUint(), ChunkCount: reader.ReadUint(), TimeOffset: raft.LogTime(reader.ReadInt()),
 		ReservedSize: readAmount(&reader), Remainder: append([]byte(nil), reader.ReadBytes()...), ReleaseTime: raft.LogTime(readAmount(&reader)),
+		Target: readTarget(&reader),
 	}
 	return status, reader.Finish()
-}
-
-func appendSlotSet(buffer []byte, slots slot.Set) []byte {
-	buffer = wire.AppendUint(buffer, len(slots))
-	for _, current := range slots {
-		buffer = wire.AppendUint(wire.AppendUint(buffer, current.First), current.Last)
-	}
-	return buffer
-}
-
-func readSlotSet(reader *wire.Reader) (slots slot.Set) {
-	for index := range reader.ReadCount(2) {
-		current := slot.Range{First: int(reader.ReadBounded(slot.Count - 1)), Last: int(reader.ReadBounded(slot.Count - 1))}
-		if current.First > current.Last || index > 0 && current.First <= slots[index-1].Last+1 {
-			reader.Fail("slot range %d-%d is empty, or does not follow the previous one with a gap", current.First, current.Last)
-		}
-		slots = append(slots, current)
-	}
-	return slots
 }
 
 // recordSlots is followed by the encoding of a SlotStatus, with its length. It is in the first chunk, and DecodeSnapshotChunk skips it.

@@ -128,6 +128,9 @@ func (s *State) beginSlotEpoch(epoch raft.Epoch) {
 // HasSlotTable reports whether s decides itself which slots it serves.
 func (s *State) HasSlotTable() bool { return s.slots != nil }
 
+// GetSlotTableHash changes with GetSlotStatus. It is 0 without a slot table.
+func (s *State) GetSlotTableHash() uint64 { return s.slots.getHash() }
+
 // GetSlotStatus returns the zero value unless HasSlotTable. As after any read, the caller must call CheckIntegrity.
 func (s *State) GetSlotStatus() SlotStatus {
 	if s.slots == nil {

@@ -30,8 +30,9 @@ var (
 // Plan describes a move. It must be recorded before any Mover runs it. Both shards must have applied kv.StepAdopt.
 // A shard takes part in one move at a time, in the order of their IDs.
 type Plan struct {
-	ID    kv.MoveID
-	Slots slot.Set
+	ID          kv.MoveID
+	Slots       slot.Set
+	TargetShard int
 	// These are the epochs that the shards had when ID was drawn.
 	SourceEpoch, TargetEpoch raft.Epoch
 }
@@ -174,7 +175,7 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 	case phase == kv.PhaseIdle && !source.CanBegin(plan.Slots, kv.SlotServed):
 		return retryDelay, nil
 	case phase == kv.PhaseIdle:
-		return m.proposeToSource(kv.MoveStep{Kind: kv.StepBegin, Slots: plan.Slots})
+		return m.proposeToSource(kv.MoveStep{Kind: kv.StepBegin, Slots: plan.Slots, Target: kv.MoveTarget{Shard: plan.TargetShard, Epoch: plan.TargetEpoch}})
 	case isFollowing:
 		return m.followEffects()
 	}

@@ -37,6 +37,8 @@ type Host interface {
 	FindOtherLeader(route replica.Route) string
 	// GuessLeader returns the address of another member of the shard.
 	GuessLeader() string
+	// FindSlotOwner returns the address of the leader of another shard, if that is known to own the slot.
+	FindSlotOwner(number int) string
 	// CheckMemory returns the cause of an OOM reply to the encoded kv.Command, or nil.
 	CheckMemory(command []byte) error
 }

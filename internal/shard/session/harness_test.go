@@ -113,6 +113,7 @@ func (h *harness) ProposePipelinedCommand(command []byte, _ int, waiter replica.
 func (h *harness) GetTimeSinceProgress() time.Duration { return h.now.Sub(h.progressTime) }
 
 func (h *harness) Now() clock.Instant     { return h.now }
+func (*harness) FindSlotOwner(int) string { return "" }
 func (*harness) GuessLeader() string      { return "peer:1" }
 func (*harness) CheckMemory([]byte) error { return nil }
 

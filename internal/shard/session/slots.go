@@ -29,11 +29,17 @@ func (g *Group) mayWriteSlot(r *Request) bool {
 // holdOrRefuseSlot handles a head request whose slot is unavailable, and reports whether it was answered.
 func (s *Session) holdOrRefuseSlot() bool {
 	g, r := s.group, s.queue.head
-	if g.Replica.IsSlotChanging(r.slot) && s.getHeldTime(r, g.Host.Now()) < g.RequestTimeout {
+	switch isChanging, owner := g.Replica.IsSlotChanging(r.slot), g.Host.FindSlotOwner(r.slot); {
+	case !isChanging && owner != "":
+		s.redirectHead(owner)
+	case !g.isLeader() && (!isChanging || !r.acceptsFollower): // The leader's table may be newer.
+		return s.redirectOrHold()
+	case isChanging && s.getHeldTime(r, g.Host.Now()) < g.RequestTimeout:
 		s.holdHead(false)
 		return false
+	default:
+		s.refuseHead(g.describeUnservedSlot(r))
 	}
-	s.refuseHead(g.describeUnservedSlot(r))
 	return true
 }
 

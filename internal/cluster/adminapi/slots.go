@@ -1,0 +1,53 @@
+package adminapi
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
+)
+
+const (
+	// SlotsPath returns a SlotReport.
+	SlotsPath = "/v1/slots"
+	// MoveStepPath takes a kv.MoveStep on a leader, and returns a StepResult.
+	MoveStepPath = "/v1/slots/step"
+	// MovePath takes a MoveRequest on any node of the move's source, and returns a MoveProgress.
+	MovePath = "/v1/slots/move"
+)
+
+// SlotReport describes the slot table of one replica.
+type SlotReport struct {
+	mover.Status
+	// LacksRemainder is true if kv.Move.Remainder is withheld. Only the machines of the shard get it, because it holds records.
+	LacksRemainder bool      `json:"lacks_remainder,omitempty"`
+	Term           raft.Term `json:"term"`
+	// IsLeader is true if the node leads, and can answer reads.
+	IsLeader  bool              `json:"is_leader"`
+	Latencies traffic.Latencies `json:"latencies"`
+}
+
+// StepResult is the outcome of a step, with a report from after its execution.
+type StepResult struct {
+	SlotReport
+	IsApplied bool `json:"is_applied"`
+	// MemoryRefusal, unless empty, is the text of a replica.ErrImportTooLarge.
+	MemoryRefusal string `json:"memory_refusal,omitempty"`
+}
+
+// MoveRequest starts the mover for an attempt in the node's configuration document, unless it runs there already.
+type MoveRequest struct {
+	ID kv.MoveID `json:"id"`
+	// CancellationCause, unless empty, ends the move if the source has not released the slots.
+	CancellationCause string `json:"cancellation_cause,omitempty"`
+}
+
+// MoveProgress is returned once the move has ended, or after a fraction of a second.
+type MoveProgress struct {
+	Outcome mover.Outcome `json:"outcome"`
+	// Cause is that of mover.OutcomeCancelled, or the last error of a pending move that has made no step since.
+	Cause       string `json:"cause,omitempty"`
+	LacksMemory bool   `json:"lacks_memory,omitempty"`
+	// CopiedSize counts the bytes of records and effects that the target has applied.
+	CopiedSize int64 `json:"copied_bytes"`
+}

@@ -1,0 +1,48 @@
+package adminserver
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// SlotBackend is the part of a node that takes part in slot moves. Backend's rules apply.
+type SlotBackend interface {
+	GetSlotReport(ctx context.Context) (adminapi.SlotReport, error)
+	// ProposeMoveStep refuses, with mustBePlanned, a step that no running move or plan needs.
+	ProposeMoveStep(ctx context.Context, step kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error)
+	RunMove(ctx context.Context, request adminapi.MoveRequest) (adminapi.MoveProgress, error)
+	// HasMachine reports whether isMatch accepts the name of a machine of the node's shard.
+	HasMachine(isMatch func(name string) bool) bool
+}
+
+func (h *handler) addSlotRoutes() {
+	h.addRoute(security.RoleReadOnly, "GET "+adminapi.SlotsPath, http.HandlerFunc(h.serveSlotReport))
+	h.routes.HandleFunc("POST "+adminapi.MoveStepPath, h.serveMoveStep)
+	h.routes.Handle("POST "+adminapi.MovePath, handleCall(h.Slots.RunMove))
+}
+
+func (h *handler) serveSlotReport(writer http.ResponseWriter, request *http.Request) {
+	HandleQuery(func(ctx context.Context) (adminapi.SlotReport, error) {
+		report, err := h.Slots.GetSlotReport(ctx)
+		h.withholdRecords(request, &report)
+		return report, err
+	})(writer, request)
+}
+
+func (h *handler) serveMoveStep(writer http.ResponseWriter, request *http.Request) {
+	handleCall(func(ctx context.Context, step kv.MoveStep) (adminapi.StepResult, error) {
+		result, err := h.Slots.ProposeMoveStep(ctx, step, h.guard != nil && h.guard.IsFromMachine(request))
+		h.withholdRecords(request, &result.SlotReport)
+		return result, err
+	})(writer, request)
+}
+
+func (h *handler) withholdRecords(request *http.Request, report *adminapi.SlotReport) {
+	if len(report.Move.Remainder) > 0 && h.guard != nil && !h.Slots.HasMachine(func(name string) bool { return h.guard.IsFromNamedMachine(request, name) }) {
+		report.Move.Remainder, report.LacksRemainder = nil, true
+	}
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+// slotBackend implements adminserver.SlotBackend and movehost.Node.
+type slotBackend struct{ adminBackend }
+
+func (n *node) buildSlotReport() (adminapi.SlotReport, error) {
+	state, route := n.replica.GetState(), n.replica.GetRoute()
+	report := adminapi.SlotReport{
+		Status: mover.Status{SlotStatus: state.GetSlotStatus(), DataSize: state.GetDataSize()},
+		Term:   route.Term, IsLeader: route.Leader == n.self.ID && !route.IsIsolated, Latencies: n.server.GetLatencies(),
+	}
+	return report, state.CheckIntegrity()
+}
+
+func (b slotBackend) GetSlotReport(ctx context.Context) (adminapi.SlotReport, error) {
+	return fetchResult(ctx, b.adminBackend, func(done func(adminapi.SlotReport, error)) { done(b.node.buildSlotReport()) })
+}
+
+func (b slotBackend) ProposeMoveStep(ctx context.Context, step kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error) {
+	if mustBePlanned {
+		if err := b.checkPlanned(&step); err != nil {
+			return adminapi.StepResult{}, err
+		}
+	}
+	return fetchResult(ctx, b.adminBackend, func(done func(adminapi.StepResult, error)) {
+		complete := func(isApplied bool, err error) {
+			report, reportErr := b.node.buildSlotReport()
+			result := adminapi.StepResult{SlotReport: report, IsApplied: isApplied}
+			if errors.Is(err, replica.ErrImportTooLarge) {
+				result.MemoryRefusal, err = err.Error(), nil
+			}
+			done(result, errors.Join(err, reportErr))
+		}
+		if err := b.node.replica.ProposeMoveStep(step, b.GetView().MemoryLimit, complete); err != nil {
+			complete(false, err)
+		}
+	})
+}
+
+// checkPlanned needs no document for a move that the shard has begun, so that it can end while the configuration group is down.
+func (b slotBackend) checkPlanned(step *kv.MoveStep) error {
+	if step.Kind > kv.StepAdopt && step.Kind <= kv.StepDiscard && step.ID != 0 && uint64(step.ID) == b.node.slotTracker.moveID.Load() {
+		return nil
+	}
+	document, err := b.DecodeDocument()
+	if err != nil {
+		return err
+	}
+	return document.CheckMoveStep(b.node.self.Shard, step)
+}
+
+func (b slotBackend) DecodeDocument() (*configuration.Document, error) {
+	encoded := b.node.documents.getHeld().encoded
+	if encoded == nil {
+		return nil, errors.New("the node has no configuration document")
+	}
+	return configuration.DecodeDocument(encoded)
+}
+
+func (b slotBackend) RunMove(ctx context.Context, request adminapi.MoveRequest) (adminapi.MoveProgress, error) {
+	return b.node.slotTracker.moveHost.RunMove(ctx, request)
+}
+
+func (b slotBackend) HasMachine(isMatch func(name string) bool) bool {
+	return slices.ContainsFunc(b.GetView().GetShardNodes(b.node.self.Shard), func(member topology.Node) bool { return isMatch(member.Machine) })
+}
+
+func (b slotBackend) GetView() *topology.Cluster { return b.node.members.view.Load() }
+
+func (b slotBackend) OpenSnapshot(index raft.Index) (mover.ChunkReader, error) {
+	return b.node.store.OpenSnapshot(index)
+}
+
+func (b slotBackend) ReadMoveEffects(ctx context.Context, id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error) {
+	return fetchResult(ctx, b.adminBackend, func(done func(kv.MoveStep, error)) {
+		state := b.node.replica.GetState()
+		step, err := state.ReadMoveEffects(id, position, maxSize)
+		done(step, errors.Join(err, state.CheckIntegrity()))
+	})
+}
+
+func (b slotBackend) GetAppliedIndex(ctx context.Context) (raft.Index, error) {
+	return fetchResult(ctx, b.adminBackend, func(done func(raft.Index, error)) { done(b.node.replica.GetStatus().AppliedIndex, nil) })
+}

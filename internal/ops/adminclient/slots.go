@@ -1,0 +1,60 @@
+package adminclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/slotlink"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// ConnectShard returns a link to the slot table of shard.
+func (c *Client) ConnectShard(ctx context.Context, shard int) *slotlink.Link {
+	return slotlink.New(ctx, c, shard, c.cluster.GetShardNodes)
+}
+
+// CollectSlotReports returns the report of each shard's leader.
+func (c *Client) CollectSlotReports(ctx context.Context) ([]adminapi.SlotReport, error) {
+	reports := make([]adminapi.SlotReport, c.cluster.ShardCount)
+	return reports, runConcurrently(len(reports), func(shard int) (err error) {
+		reports[shard], err = c.ConnectShard(ctx, shard).ReadReport()
+		return err
+	})
+}
+
+// GetSlotReport implements slotlink.Client.
+func (c *Client) GetSlotReport(ctx context.Context, node topology.Node) (report adminapi.SlotReport, err error) {
+	err = c.sendQuery(ctx, node, adminapi.SlotsPath, &report)
+	return report, err
+}
+
+// ProposeMoveStep implements slotlink.Client. ctx must have a deadline.
+func (c *Client) ProposeMoveStep(ctx context.Context, node topology.Node, step kv.MoveStep) (result adminapi.StepResult, err error) {
+	err = c.sendIdempotentCommand(ctx, node, adminapi.MoveStepPath, step, &result)
+	return result, err
+}
+
+// RunMove sends request to the host of a mover.
+func (c *Client) RunMove(ctx context.Context, node topology.Node, request adminapi.MoveRequest) (progress adminapi.MoveProgress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	err = c.sendIdempotentCommand(ctx, node, adminapi.MovePath, request, &progress)
+	return progress, err
+}
+
+func (c *Client) sendIdempotentCommand(ctx context.Context, node topology.Node, path string, parameters, result any) error {
+	body, err := json.Marshal(parameters)
+	if err != nil {
+		return err
+	}
+	request, err := c.newRequest(ctx, node, http.MethodPost, path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header["Idempotency-Key"] = nil // As in fetchIndex.
+	return fetchResult(c.pooled, node, request, result)
+}

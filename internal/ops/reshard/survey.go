@@ -1,0 +1,91 @@
+package reshard
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+const (
+	mebibyte = 1 << 20
+	// reassignmentAdvice follows a state of the slot tables that no move can leave.
+	reassignmentAdvice = "leasekv recover reassigns the slots"
+)
+
+// survey holds what a command has observed before it makes a plan.
+type survey struct {
+	// dataSizes is indexed by shard. memoryLimit is the lowest of any node.
+	dataSizes   []int64
+	memoryLimit int64
+	// runningMachines holds the names of those with a responding node.
+	runningMachines map[string]bool
+}
+
+// surveyShards returns an error unless every shard can take part in a move, and has the slots that document records.
+func surveyShards(ctx context.Context, client *adminclient.Client, document *configuration.Document) (survey, error) {
+	s, status := survey{memoryLimit: math.MaxInt64, runningMachines: map[string]bool{}}, client.GetClusterStatus(ctx)
+	if err := status.CheckServing(); err != nil {
+		return s, err
+	}
+	for _, shard := range status.Shards {
+		if err := s.addShard(shard); err != nil {
+			return s, fmt.Errorf("slot moves need release 0.4.0 on every machine: %w", err)
+		}
+	}
+	reports, err := client.CollectSlotReports(ctx)
+	if err != nil {
+		return s, err
+	}
+	for shard, report := range reports {
+		recorded, served := document.Shards[shard], report.ListSlots(kv.SlotServed)
+		if len(report.Runs) == 0 && recorded.SlotVersion == 0 {
+			continue
+		}
+		if report.Move.Phase != kv.PhaseIdle {
+			return s, fmt.Errorf("shard %d is in move %d, which no plan has: %s", shard, report.Move.ID, reassignmentAdvice)
+		}
+		if !slices.Equal(served, recorded.Slots) || len(report.Runs) == 0 {
+			return s, fmt.Errorf("shard %d serves %d slots that differ from the %d in the configuration: %s", shard, served.CountSlots(), recorded.Slots.CountSlots(), reassignmentAdvice)
+		}
+	}
+	return s, nil
+}
+
+func (s *survey) addShard(shard adminclient.ShardStatus) error {
+	for _, member := range shard.Members {
+		if member.Status == nil || member.Status.IsLoading() {
+			continue
+		}
+		if member.Status.Replica.SupportedFeatureVersion < raft.FeatureVersionMoves {
+			return fmt.Errorf("node %d on %s runs %s", member.ID, member.Machine, member.Status.Metrics.Version)
+		}
+		s.runningMachines[member.Machine], s.memoryLimit = true, min(s.memoryLimit, int64(member.Status.Counters["memory_limit_bytes"]))
+	}
+	leader := shard.FindLeaderMember().Status.Replica
+	if s.dataSizes = append(s.dataSizes, leader.MemoryBytes); leader.FeatureVersion < raft.FeatureVersionMoves {
+		return fmt.Errorf("shard %d has feature version %d until all its members have run that release", shard.Shard, leader.FeatureVersion)
+	}
+	return nil
+}
+
+// checkMemory assumes that all slots of a shard have the same size. The targets check the actual sizes.
+func (s *survey) checkMemory(document *configuration.Document, moves []configuration.Move) error {
+	sizes := make([]int64, len(document.Shards))
+	copy(sizes, s.dataSizes)
+	for _, move := range moves {
+		sizes[move.TargetShard] += s.dataSizes[move.SourceShard] * int64(move.Slots.CountSlots()) / int64(document.Shards[move.SourceShard].Slots.CountSlots())
+	}
+	for _, move := range moves {
+		if size := sizes[move.TargetShard]; size > s.memoryLimit {
+			return fmt.Errorf("%w: shard %d would hold about %.1f MiB, and memory_limit_mib is %d", replica.ErrImportTooLarge, move.TargetShard, float64(size)/mebibyte, s.memoryLimit/mebibyte)
+		}
+	}
+	return nil
+}

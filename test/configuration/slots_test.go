@@ -1,0 +1,65 @@
+package configuration
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+)
+
+func TestMain(m *testing.M) {
+	os.Setenv("LEASEKV_SLOT_MOVES", "1")
+	m.Run()
+}
+
+// sendToOwner follows redirects from the first node of shard 0.
+func (c *cluster) sendToOwner(user string, arguments ...string) (reply string) {
+	address := c.getClient().GetCluster().Nodes[0].GetClientAddress()
+	testcluster.WaitUntil(c.t, func() error {
+		if reply = c.sendCommand(address, user, arguments...); !strings.HasPrefix(reply, "MOVED") {
+			return nil
+		}
+		address = strings.Fields(reply)[2]
+		return fmt.Errorf("%q: %s", arguments, reply)
+	})
+	return reply
+}
+
+// requireOwner waits until every node of another shard redirects key to the leader of shard.
+func (c *cluster) requireOwner(user, key string, shard int) {
+	client := c.openStore().GetClient()
+	leader, err := client.WaitForLeader(testcluster.NewContext(c.t), shard)
+	require.NoError(c.t, err)
+	for _, node := range client.GetCluster().Nodes {
+		if node.Shard != shard {
+			c.waitForReply(fmt.Sprint("MOVED ", slot.ComputeSlot([]byte(key)), " ", leader.GetClientAddress()), node.GetClientAddress(), user, "GET", key)
+		}
+	}
+}
+
+func TestMovedSlotKeepsItsKeysAndRequestIDsInASecuredCluster(t *testing.T) {
+	c := startCluster(t, "--tls")
+	const user, key = "admin", "b" // The key has slot 3300, in shard 0.
+	require.Equal(t, "OK", c.sendToOwner(user, "SET", key, "100"))
+	c.sendToOwner(user, "DEBIT", key, "30", "request-1")
+	require.Contains(t, c.requireFailure("shard", "move", "--slots=16384", "--to=1"), "between 0 and 16383")
+	require.Contains(t, c.requireFailure("shard", "move", "--key", key, "--to=3"), "shard 3 must be between 0 and 2")
+
+	testcluster.RequireSubstrings(t, c.requireSuccess("shard", "move", "--key", key, "--slots=6000-6009", "--to=2"),
+		"moved slots 3300-3300 from shard 0 to 2", "moved slots 6000-6009 from shard 1 to 2", "shard 2 has the slots 3300-3300 6000-6009 10922-16383")
+	c.requireOwner(user, key, 2)
+	c.sendToOwner(user, "DEBIT", key, "30", "request-1")
+	require.Equal(t, "70", c.sendToOwner(user, "GET", key))
+
+	c.sendToOwner(user, "DEBIT", key, "5", "request-2")
+	c.requireSuccess("shard", "move", "--key", key, "--to=0")
+	c.requireOwner(user, key, 0)
+	c.sendToOwner(user, "DEBIT", key, "5", "request-2")
+	require.Equal(t, "65", c.sendToOwner(user, "GET", key))
+	require.Regexp(t, `\n0 +1 +\d+ +5461 +0-5460\n1 +0 +\d+ +5451 `, c.requireSuccess("shard", "list"))
+}
