@@ -85,6 +85,7 @@ func (n *network) Send(message *raft.Message) {
 func (n *network) handleConnected(id raft.NodeID) {
 	n.batchReporter.sendReport(id)
 	n.gossip.HandleConnected(id)
+	n.node.slotTracker.gossip.HandleConnected(id)
 	if n.node.members.exchangesLayouts(id) {
 		n.node.members.gossip.HandleConnected(id)
 	}
@@ -99,6 +100,7 @@ func (n *network) handleConnected(id raft.NodeID) {
 
 func (n *network) handleDisconnected(id raft.NodeID) {
 	n.gossip.HandleDisconnected(id)
+	n.node.slotTracker.gossip.HandleDisconnected(id)
 	n.node.members.gossip.HandleDisconnected(id)
 	n.node.members.fallbacks.RequestCheck()
 	delete(n.connectionTimes, id)
@@ -135,6 +137,8 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 		if n.node.members.exchangesLayouts(peer) {
 			err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
 		}
+	case transport.ChannelSlots:
+		err = n.receiveGossip(peer, channel, payload, n.node.slotTracker.gossip.ReceiveMessage)
 	case transport.ChannelBatches:
 		err = n.batchReporter.receiveReport(peer, payload)
 	case transport.ChannelHistories:
