@@ -1,7 +1,7 @@
 package kv
 
 import (
-	"math"
+	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,7 +14,7 @@ import (
 // PendingKeys remembers which keys the log entries that are not applied yet will write. It never misses one,
 // and reports another key only if their 64-bit hashes are equal, or if a command may write its whole slot.
 type PendingKeys struct {
-	// lastIndexes holds, by the hash of a key or the number of a slot, the last entry that writes it.
+	// lastIndexes holds, by the hash of a key or of a slot, the last entry that writes it.
 	lastIndexes map[uint64]raft.Index
 	// writes lists the updates of lastIndexes in the order of the log.
 	writes fifo.Queue[pendingWrite]
@@ -64,12 +64,18 @@ func (p *PendingKeys) addCommand(command *Command, index raft.Index) {
 	writesWholeSlot := command.WritesWholeSlot()
 	for _, key := range command.Keys {
 		if writesWholeSlot {
-			p.addWrite(uint64(slot.ComputeSlot(key)), index)
+			p.addWrite(hashSlot(key), index)
 			p.slotWriteIndex = index
 		} else {
 			p.addWrite(xxhash.Sum64(key), index)
 		}
 	}
+}
+
+func hashSlot(key []byte) uint64 {
+	var number [2]byte
+	binary.LittleEndian.PutUint16(number[:], uint16(slot.ComputeSlot(key)))
+	return xxhash.Sum64(number[:])
 }
 
 func (p *PendingKeys) addWrite(hash uint64, index raft.Index) {
@@ -92,35 +98,7 @@ func (p *PendingKeys) RemoveApplied(appliedIndex raft.Index) {
 // IsWrittenAfter reports whether an added entry after index may write key.
 func (p *PendingKeys) IsWrittenAfter(key []byte, index raft.Index) bool {
 	return max(p.lastIndexes[xxhash.Sum64(key)], p.invalidIndex) > index ||
-		p.slotWriteIndex > index && p.lastIndexes[uint64(slot.ComputeSlot(key))] > index
-}
-
-// pendingFilter is a Bloom filter with one hash function, over the hashes and slots of PendingKeys.
-type pendingFilter [pendingFilterBits / 64]uint64
-
-const pendingFilterBits = 1024
-
-// buildFilter covers the entries after appliedIndex, which RemoveApplied has been given. Its time is bounded.
-func (p *PendingKeys) buildFilter(appliedIndex raft.Index) (filter pendingFilter) {
-	if p.invalidIndex > appliedIndex || p.writes.GetLength() > pendingFilterBits {
-		for index := range filter {
-			filter[index] = math.MaxUint64
-		}
-		return filter
-	}
-	for index := range p.writes.GetLength() {
-		hash := p.writes.PeekAt(index).hash
-		filter[hash%pendingFilterBits/64] |= 1 << (hash % 64)
-	}
-	return filter
-}
-
-func (f *pendingFilter) containsHash(hash uint64) bool {
-	return f[hash%pendingFilterBits/64]>>(hash%64)&1 != 0
-}
-
-func (f *pendingFilter) mayContainKey(key []byte) bool {
-	return f.containsHash(xxhash.Sum64(key)) || f.containsHash(uint64(slot.ComputeSlot(key)))
+		p.slotWriteIndex > index && p.lastIndexes[hashSlot(key)] > index
 }
 
 // ExpiresBy reports whether key exists, and would not at the log time limit.

@@ -8,7 +8,7 @@ import (
 )
 
 // OfferKind is the servicelink.Kind of an Offer. It also stands for the layout of the table's memory.
-const OfferKind = 33
+const OfferKind = 43
 
 // Offer accompanies the memory of a leader's key table. It is valid for the leases of Term.
 type Offer struct {
