@@ -41,3 +41,14 @@ A quarter of the simulator's seeds add an unordered client. Its first check comp
 `deferred-joins-old-wait` in 3,189 seeds. It now requires every write that was committed at the read's arrival, and found the defect at seed 62.
 
 `CAPTURE` and `VOID` do not name all keys that they write, so their whole slot is pending.
+
+## The published filter
+
+[Shared reads](shared-memory-reads.md) brought the wait back: with zones 30 ms apart, keys that nobody wrote had a p99 of 17 ms on 64 x 5 nodes.
+A gateway sees a filter of 1,024 bits instead of the exact set. Each write set one bit, and each read tested one for its key and one for its slot, so 13 pending writes held 2.5% of all reads.
+
+An exact set would need a publication of variable size under the sequence lock. Five bits for each write fit the same 128 bytes, and the slot is now tested only while a write of a whole slot is pending.
+On 2 x 5 nodes and two CPUs, three alternating runs had a p99 of 13.7, 11.7 and 19.7 ms before, and 2.0, 2.8 and 3.6 ms after. Without any delay between zones, those runs had 2.0 to 3.1 ms.
+A key still waits if a read of another key of its slot does, because a gateway keeps each slot's order.
+
+Wrong guess: the first runs after the change still had 11 to 13 ms. With `GOMAXPROCS=2`, the generator's two pacing goroutines held both processors in `nanosleep`, so its replies were polled only every 10 ms. The runs above used 6.
