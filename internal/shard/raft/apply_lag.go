@@ -33,15 +33,15 @@ func (c *Core) IsApplyLagging() bool { return c.leader != nil && c.leader.applyP
 func (c *Core) GetUnappliedSize() int { return c.log.measureSize(c.log.applied, c.log.confirmed) }
 
 // advanceApplyProbe evaluates the probe, and starts the next one with a heartbeat once it has succeeded.
-func (c *Core) advanceApplyProbe(isHeartbeatDue bool) {
-	probe := &c.leader.applyProbe
-	applied := computeQuorumValue(c, c.log.applied, func(follower *progress) Index { return follower.applied })
+func (l *leaderState) advanceApplyProbe(isHeartbeatDue bool) {
+	probe := &l.applyProbe
+	applied := computeQuorumValue(l, l.log.applied, func(follower *progress) Index { return follower.applied })
 	if applied >= probe.index {
 		if probe.isLate = false; isHeartbeatDue {
-			probe.index, probe.sendTime = c.log.confirmed, c.now.Raw
+			probe.index, probe.sendTime = l.log.confirmed, l.now.Raw
 		}
 		return
 	}
-	confirmedTime, found := c.GetConfirmedSendTime()
-	probe.isLate = found && confirmedTime.Sub(probe.sendTime) >= maxApplyDelay && c.log.measureSize(applied, c.log.confirmed) >= minApplyLagSize
+	confirmedTime, found := l.getConfirmedSendTime()
+	probe.isLate = found && confirmedTime.Sub(probe.sendTime) >= maxApplyDelay && l.log.measureSize(applied, l.log.confirmed) >= minApplyLagSize
 }

@@ -13,7 +13,11 @@ func (c *Core) GetConfirmedSendTime() (sendTime clock.Instant, found bool) {
 	if c.leader == nil {
 		return 0, false
 	}
-	reading, found := c.leader.findSendTime(c.leader.confirmedRound)
+	return c.leader.getConfirmedSendTime()
+}
+
+func (l *leaderState) getConfirmedSendTime() (sendTime clock.Instant, found bool) {
+	reading, found := l.findSendTime(l.confirmedRound)
 	return reading.Raw, found
 }
 
@@ -26,7 +30,7 @@ func (c *Core) IsCommitAdvancing(hasDiskProgress func(NodeID) bool) bool {
 	isAdvancing := func(voter NodeID, synced Index) bool {
 		return synced > c.log.commit || synced == c.log.commit && hasDiskProgress(voter)
 	}
-	return c.isMajority(isAdvancing(c.config.ID, c.log.getDurableIndex()), func(follower *progress) bool {
+	return c.leader.isMajority(isAdvancing(c.config.ID, c.log.getDurableIndex()), func(follower *progress) bool {
 		return isAdvancing(follower.id, follower.match)
 	})
 }

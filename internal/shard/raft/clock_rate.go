@@ -23,7 +23,7 @@ type rateCheck struct {
 	fastIntervalCount int
 }
 
-func (c *Core) checkClockRate(follower *progress, nonce uint64, sample driftSample) {
+func (l *leaderState) checkClockRate(follower *progress, nonce uint64, sample driftSample) {
 	check := &follower.rate
 	if check.nonce != nonce {
 		check.nonce, check.first = nonce, sample
@@ -31,16 +31,16 @@ func (c *Core) checkClockRate(follower *progress, nonce uint64, sample driftSamp
 	}
 	elapsed := sample.peer.Sub(check.first.peer)
 	// minElapsed is the least time that the leader's clock counts meanwhile, if both clocks are within the bound.
-	minElapsed := float64(elapsed) / c.config.Timing.computeMaxRateRatio() * (1 - rateTolerance)
+	minElapsed := float64(elapsed) / l.config.Timing.computeMaxRateRatio() * (1 - rateTolerance)
 	switch shortest, longest := sample.measureSince(check.first); {
-	case elapsed < c.scaleTimeout(rateIntervalDivisor):
+	case elapsed < l.scaleTimeout(rateIntervalDivisor):
 		return
 	case float64(longest) < minElapsed:
 		if check.fastIntervalCount++; check.fastIntervalCount == minFastIntervalCount {
-			c.renewLease()
-			c.emitEvent(EventDriftExceeded, follower.id)
+			l.renewLease()
+			l.emitEvent(EventDriftExceeded, follower.id)
 		}
-	case float64(shortest) >= minElapsed || shortest >= c.config.Timing.ElectionTimeout:
+	case float64(shortest) >= minElapsed || shortest >= l.config.Timing.ElectionTimeout:
 		check.fastIntervalCount = 0
 	default:
 		return
@@ -50,8 +50,8 @@ func (c *Core) checkClockRate(follower *progress, nonce uint64, sample driftSamp
 
 // computeLeaseRound returns the newest round that a majority has acknowledged, without the followers that
 // were too fast in the last intervalCount intervals. It is 0 if no such majority exists.
-func (c *Core) computeLeaseRound(intervalCount int) Round {
-	return computeQuorumValue(c, c.leader.round, func(follower *progress) Round {
+func (l *leaderState) computeLeaseRound(intervalCount int) Round {
+	return computeQuorumValue(l, l.round, func(follower *progress) Round {
 		if follower.rate.fastIntervalCount >= intervalCount {
 			return 0
 		}
@@ -60,6 +60,6 @@ func (c *Core) computeLeaseRound(intervalCount int) Round {
 }
 
 // isClockTooSlow reports whether this leader has lastingly lost its lease to the rate of its running clock.
-func (c *Core) isClockTooSlow() bool {
-	return !c.clockStop.isActive && c.leader.confirmedRound != 0 && c.computeLeaseRound(handoverIntervalCount) == 0
+func (l *leaderState) isClockTooSlow() bool {
+	return !l.clockStop.isActive && l.confirmedRound != 0 && l.computeLeaseRound(handoverIntervalCount) == 0
 }

@@ -47,7 +47,7 @@ func (c *Core) summarizeLog(index Index) CommitSummary {
 func (c *Core) attachCommitSummary(message *Message) {
 	switch message.Type {
 	case MessageAppend:
-		if follower := c.findFollower(message.To); follower != nil && follower.match > 0 && c.isResponsive(follower) {
+		if follower := c.findFollower(message.To); follower != nil && follower.match > 0 && c.leader.isResponsive(follower) {
 			return
 		}
 	case MessageAppendResponse:

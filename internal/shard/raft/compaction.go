@@ -60,7 +60,7 @@ func (c *Core) DropLoadedEntries(index Index) {
 func (c *Core) isNeededByFollower(index Index) bool {
 	if c.leader != nil {
 		for _, follower := range c.leader.followers {
-			if c.isProgressing(follower) && c.needsEntry(follower, index) {
+			if c.leader.isProgressing(follower) && c.leader.needsEntry(follower, index) {
 				return true
 			}
 		}
@@ -69,15 +69,15 @@ func (c *Core) isNeededByFollower(index Index) bool {
 }
 
 // needsEntry is false if the log no longer continues the snapshot of follower, which then needs a newer one.
-func (c *Core) needsEntry(follower *progress, index Index) bool {
-	if c.isBehindLog(follower) {
-		return c.log.base.Index <= follower.snapshotIndex && follower.snapshotIndex < index
+func (l *leaderState) needsEntry(follower *progress, index Index) bool {
+	if l.isBehindLog(follower) {
+		return l.log.base.Index <= follower.snapshotIndex && follower.snapshotIndex < index
 	}
 	return follower.match < index
 }
 
-func (c *Core) isProgressing(follower *progress) bool {
-	return follower.lastResponse > c.now.Raw.Add(-c.config.Timing.ElectionTimeout) && follower.lastProgress > c.now.Raw.Add(-progressTimeout)
+func (l *leaderState) isProgressing(follower *progress) bool {
+	return follower.lastResponse > l.now.Raw.Add(-l.config.Timing.ElectionTimeout) && follower.lastProgress > l.now.Raw.Add(-progressTimeout)
 }
 
 // BusySequence is the Sequence of a SnapshotResponse that acknowledges no chunk, and says that a disk job of
@@ -90,7 +90,7 @@ func (c *Core) handleSnapshotResponse(message *Message) {
 	case message.SnapshotResponse.Sequence == BusySequence:
 		c.ReportSnapshotActivity(message.From)
 	default:
-		c.recordProgress(message.From)
+		c.leader.recordProgress(message.From)
 	}
 }
 
@@ -98,7 +98,7 @@ func (c *Core) handleSnapshotResponse(message *Message) {
 // a takeover, unless a follower reaches a better majority.
 func (c *Core) ReportSnapshotActivity(peer NodeID) {
 	if c.leader != nil && c.log.commit < c.leader.firstIndex {
-		c.recordProgress(peer)
+		c.leader.recordProgress(peer)
 	}
 }
 
@@ -108,7 +108,7 @@ func (c *Core) ReportSnapshotProgress(peer NodeID, index Index, size int) {
 	if follower := c.findFollower(peer); follower != nil {
 		follower.snapshotIndex = index
 		if follower.lastProgress = c.now.Raw; size > 0 {
-			c.recordDelivery(follower, size)
+			c.leader.recordDelivery(follower, size)
 		}
 	}
 }
@@ -124,14 +124,14 @@ func (c *Core) GetLogBase() Index { return c.log.base.Index }
 // that are no longer in memory.
 func (c *Core) NeedsSnapshot(peer NodeID) bool {
 	progress := c.findFollower(peer)
-	return progress != nil && c.isBehindLog(progress) && c.isResponsive(progress)
+	return progress != nil && c.leader.isBehindLog(progress) && c.leader.isResponsive(progress)
 }
 
 // CanContinueSnapshot is NeedsSnapshot for a transfer that has begun. Its chunks delay the heartbeats,
 // so peer may be silent for as long as it keeps an incomplete snapshot, and a stored chunk counts as a response.
 func (c *Core) CanContinueSnapshot(peer NodeID) bool {
 	follower := c.findFollower(peer)
-	if follower == nil || !c.isBehindLog(follower) || c.isUpgradeRequired(follower) {
+	if follower == nil || !c.leader.isBehindLog(follower) || c.leader.isUpgradeRequired(follower) {
 		return false
 	}
 	since := c.now.Raw.Add(-c.config.Timing.ElectionTimeout)

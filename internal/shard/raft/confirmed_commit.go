@@ -24,29 +24,29 @@ func (l *raftLog) advanceConfirmed(index Index) { l.confirmed = max(l.confirmed,
 
 // getCommitTerm returns a term by which the entry at the commit index was committed. No leader of that or a
 // later term overwrites it.
-func (c *Core) getCommitTerm() Term {
-	if bound := c.commitBound; c.log.commit <= bound.Index && bound.Term.GetEpoch() == c.state.Term.GetEpoch() {
+func (n *localNode) getCommitTerm() Term {
+	if bound := n.commitBound; n.log.commit <= bound.Index && bound.Term.GetEpoch() == n.state.Term.GetEpoch() {
 		return bound.Term
 	}
-	return c.state.Term
+	return n.state.Term
 }
 
-func (c *Core) recordCommitTerm(term Term) {
-	if !c.IsLogObsolete() {
-		c.commitBound = Position{Index: c.log.commit, Term: term}
+func (n *localNode) recordCommitTerm(term Term) {
+	if !n.IsLogObsolete() {
+		n.commitBound = Position{Index: n.log.commit, Term: term}
 	}
 }
 
 // getCommitAck returns the last index that this node has synced and knows to be committed. Only the term of
 // that commit must be durable, so a failed campaign does not silence a node with a stalled disk.
-func (c *Core) getCommitAck() Index {
+func (n *localNode) getCommitAck() Index {
 	switch {
-	case c.state.IsRecovering || c.stableState.IsRecovering || c.stableState.Term < c.getCommitTerm() || c.IsLogObsolete():
+	case n.state.IsRecovering || n.stableState.IsRecovering || n.stableState.Term < n.getCommitTerm() || n.IsLogObsolete():
 		return 0
 	case defect.UnsyncedCommitAck:
-		return c.log.commit
+		return n.log.commit
 	}
-	return min(c.log.commit, c.log.getDurableIndex())
+	return min(n.log.commit, n.log.getDurableIndex())
 }
 
 // GetEntry returns the entry at index, which must be between the applied and the last index.
@@ -61,25 +61,25 @@ func (c *Core) GetUnappliedRange() (applied, commit Index) {
 	return c.log.applied, max(c.log.applied, c.disclosedCommit, c.delegation.getServiceCommit(), min(c.log.commit, c.leader.firstIndex-1))
 }
 
-func (c *Core) updateConfirmed() {
-	previous := c.log.confirmed
-	c.log.advanceConfirmed(computeQuorumValue(c, c.getCommitAck(), func(follower *progress) Index { return follower.commitAck }))
-	if c.log.confirmed > previous {
-		c.leader.confirmationStart = c.now.Raw
+func (l *leaderState) updateConfirmed() {
+	previous := l.log.confirmed
+	l.log.advanceConfirmed(computeQuorumValue(l, l.getCommitAck(), func(follower *progress) Index { return follower.commitAck }))
+	if l.log.confirmed > previous {
+		l.confirmationStart = l.now.Raw
 	}
 }
 
 // isConfirmationStalled reports whether the majority that acknowledges this leader's rounds makes no progress toward
 // a confirmation. Reads of the pending keys would fail without end, although another majority may have working disks.
-func (c *Core) isConfirmationStalled() bool {
-	if c.log.confirmed == c.log.commit || c.log.commit < c.leader.firstIndex {
+func (l *leaderState) isConfirmationStalled() bool {
+	if l.log.confirmed == l.log.commit || l.log.commit < l.firstIndex {
 		return false
 	}
-	sendTime, found := c.GetConfirmedSendTime()
-	return found && sendTime.Sub(max(c.leader.confirmationStart, c.leader.progressTime)) >= c.scaleCurrentTimeout(confirmationTimeoutDivisor)
+	sendTime, found := l.getConfirmedSendTime()
+	return found && sendTime.Sub(max(l.confirmationStart, l.progressTime)) >= l.scaleCurrentTimeout(confirmationTimeoutDivisor)
 }
 
 // isCommitAnnouncementDue reports whether follower can help to confirm a commit that it was not told of.
-func (c *Core) isCommitAnnouncementDue(follower *progress) bool {
-	return follower.isImmediate && follower.isCounted() && min(follower.sent, c.log.commit) > max(c.log.confirmed, follower.announcedCommit)
+func (l *leaderState) isCommitAnnouncementDue(follower *progress) bool {
+	return follower.isImmediate && follower.isCounted() && min(follower.sent, l.log.commit) > max(l.log.confirmed, follower.announcedCommit)
 }

@@ -46,8 +46,8 @@ type conflictingPeer struct {
 }
 
 // hasConflict reports whether this node has stopped. That lasts until a new epoch or an empty directory.
-func (c *Core) hasConflict() bool {
-	return c.state.MissingCommit.Index != 0 && c.state.MissingCommit.Term.GetEpoch() == c.state.Term.GetEpoch()
+func (n *localNode) hasConflict() bool {
+	return n.state.MissingCommit.Index != 0 && n.state.MissingCommit.Term.GetEpoch() == n.state.Term.GetEpoch()
 }
 
 // CheckMissingCommit returns ErrConflict while this node has stopped because it lacks a committed entry.

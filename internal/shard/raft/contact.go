@@ -19,9 +19,6 @@ type contact struct {
 	// probingSince is clock.Never while this node sends no probes.
 	probingSince, probeTime clock.Instant
 	isCutOff                bool
-	// deliveries holds the messages of entries that may be in flight, and deliveryCount numbers them.
-	deliveries    map[NodeID]entryDelivery
-	deliveryCount uint64
 }
 
 // GetLeader returns the leader of the current term, or None, as of the last call with a clock reading.
@@ -38,6 +35,12 @@ func (c *Core) GetLeader() NodeID {
 // IsCutOff reports whether this node has no leader and cannot reach a majority.
 func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
 
+// isProbingSince reports whether this node has sent probes since before the instant since.
+func (c *Core) isProbingSince(since clock.Instant) bool { return c.contact.probingSince < since }
+
+// resendProbes makes the probes due at once.
+func (c *Core) resendProbes() { c.contact.probeTime = 0 }
+
 // advanceContact probes the peers while there is no leader, the promise is about to end, or the restart check is in progress.
 // The answers serve that check, and show whether this node is cut off and whether it can be elected.
 func (c *Core) advanceContact() clock.Instant {
@@ -45,7 +48,7 @@ func (c *Core) advanceContact() clock.Instant {
 	if c.GetLeader() != None {
 		state.leaderlessSince, state.isCutOff = clock.Never, false
 		startTime := c.promise.until.Add(-cmp.Or(c.promise.request, c.state.Promise.Duration) / earlyProbeDivisor)
-		if c.now.Raw < startTime && !c.isRestartCheckRunning() {
+		if c.now.Raw < startTime && !c.restart.isRestartCheckRunning() {
 			state.probingSince = clock.Never
 			return startTime
 		}
@@ -63,8 +66,8 @@ func (c *Core) probePeers() clock.Instant {
 	state.probingSince = min(state.probingSince, c.now.Raw)
 	if c.now.Raw >= state.probeTime {
 		state.probeTime = c.now.Raw.Add(c.scaleCurrentTimeout(4 * contactWindowDivisor))
-		for _, peer := range c.listProbedPeers() {
-			c.sendMessage(Message{Type: MessageProbe, To: peer, Probe: c.newProbe(peer)})
+		for _, peer := range c.restart.listProbedPeers() {
+			c.sendMessage(Message{Type: MessageProbe, To: peer, Probe: c.restart.newProbe(peer)})
 		}
 	}
 	return state.probeTime

@@ -46,49 +46,27 @@ type Config struct {
 }
 
 // Core is the consensus state of one node. It is not safe for concurrent use.
+//
+// It dispatches messages and timers to its parts, and makes every change of the term or the role. Each part has
+// state of its own, shares the localNode, and calls back only through its host interface.
 type Core struct {
-	config  Config
-	ranking ranking
-	random  *rand.Rand
-	// now is the clock reading of the call in progress.
-	now clock.Reading
-	// nonce distinguishes this start, or this recovery, from all earlier ones.
-	nonce uint64
+	localNode
 
-	// state is current; writingState is in the write in flight; stableState is durable.
-	state, writingState, stableState HardState
-	isWriting                        bool
-	writeStart                       clock.Instant
-	diskLatency                      latencyMeter
-
-	isLoaded, isRemoved bool
-	log                 raftLog
-	// Every entry up to commitBound.Index was committed in commitBound.Term or earlier.
-	commitBound Position
-	// leaderFeatureVersion is that of the last append.
-	leaderFeatureVersion FeatureVersion
-
-	promise   promise
-	release   releaseState
-	election  election
-	follower  followerState
-	peers     peerTable
-	contact   contact
-	outage    outageDetector
-	clockStop clockStop
-	directory directoryState
-	conflict  conflict
-	query     queryState
-	ping      pingState
-	reports   []peerReport
-
-	delegation delegation
-	// formerVoterDeadline, unless nil, ends the wait of awaitFormerVoters.
-	formerVoterDeadline *clock.Instant
-	// restart is nil once this node is known to hold everything that it ever acknowledged.
-	restart *restartCheck
+	election   election
+	query      querier
+	restart    restartGuard
+	outage     outageDetector
+	deliveries deliveryLimiter
 	// leader is nil unless this node leads state.Term.
 	leader *leaderState
+
+	follower   followerState
+	delegation delegation
+	contact    contact
+	conflict   conflict
+	ping       pingState
+	// leaderFeatureVersion is that of the last append.
+	leaderFeatureVersion FeatureVersion
 	// keptLease is set only by the planted defect LeaseKeptOnRelease.
 	keptLease lease
 
@@ -100,20 +78,25 @@ type Core struct {
 // New returns the core of a node that has just locked its directory and found state there.
 // Until RestoreState, it only releases the promises of a crashed predecessor (L6).
 func New(config Config, state HardState, now clock.Reading) *Core {
-	c := &Core{
+	c := &Core{localNode: localNode{
 		config:      config,
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
 		now:         now,
 		state:       state,
 		stableState: state,
 		log:         newLog(SnapshotMetadata{}, config.Members),
-		restart:     &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}},
-	}
+	}}
+	node := &c.localNode
+	c.deliveries = deliveryLimiter{localNode: node, host: c, inFlight: map[NodeID]entryDelivery{}}
+	c.restart = restartGuard{localNode: node, host: c, deliveries: &c.deliveries, check: &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}}}
+	c.election = election{localNode: node, host: c, restart: &c.restart}
+	c.query = querier{localNode: node, host: c, deliveries: &c.deliveries, outbox: &c.outbox}
+	c.outage = outageDetector{localNode: node, host: c, query: &c.query}
 	c.delegation = delegation{core: c, grant: config.Grant, entryTime: beginning}
 	c.renewNonce()
 	c.promise.until = now.Raw
 	c.contact.leaderlessSince = now.Raw
-	c.assumePromise(state.Promise)
+	c.assumePromise(state.Promise, now.Raw)
 	if record := state.Promise; record.Leader == config.ID && slices.Contains(config.EarlierLocks, record.Lock) && !state.IsRecovering {
 		c.beginRelease(Release{Leader: config.ID, Term: record.Term}, EventReleaseAfterCrash)
 	}
@@ -129,12 +112,13 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 	c.log.markAllStable()
 	c.log.advanceCommit(commit)
 	c.log.confirmed, c.log.applied, c.log.storedCommit = c.log.commit, c.log.commit, c.log.commit
-	c.isLoaded, c.restart.start = true, now.Raw
+	c.isLoaded = true
+	c.restart.startCheck()
 	c.contact.leaderlessSince, c.contact.probingSince = now.Raw, now.Raw
-	c.awaitFormerVoters()
+	c.election.awaitFormerVoters()
 	if state.IsRecovering {
 		// Recovery is stricter than the restart check.
-		c.restart = nil
+		c.restart.endCheck()
 		c.emitEvent(EventRecoveryStarted, None)
 	}
 	if c.isRemoved {
@@ -156,7 +140,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	if !c.admitGeneration(message) {
 		// A superseded node learns its state only from a leader whose term has reached its own.
 		c.observeTerm(message)
-		c.handleSupersededAnswer(message)
+		c.restart.handleSupersededAnswer(message)
 		return
 	}
 	if message.Type == MessageReleaseResponse {
@@ -166,11 +150,11 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	if message.Type != MessageLeaderSilent && message.Type != MessageLeaderHeard {
 		c.setSignal(message.From, signalHeard, true)
 	}
-	if c.exchangeLeaderReports(message); !c.isLoaded || c.hasConflict() {
+	if c.outage.exchangeLeaderReports(message); !c.isLoaded || c.hasConflict() {
 		return
 	}
 	if message.Type == MessageLeaderSilent || message.Type == MessageLeaderHeard {
-		c.handleLeaderState(message)
+		c.outage.handleLeaderState(message)
 		return
 	}
 	if message.Type.isResponse() {
@@ -182,15 +166,17 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	case MessageAppend:
 		c.handleAppend(message)
 	case MessageAppendResponse:
-		c.handleAppendResponse(message)
+		if c.leader != nil {
+			c.leader.handleAppendResponse(message)
+		}
 	case MessagePreVote:
-		c.handlePreVote(message)
+		c.election.handlePreVote(message)
 	case MessagePreVoteResponse:
-		c.handlePreVoteResponse(message)
+		c.election.handlePreVoteResponse(message)
 	case MessageVote:
-		c.handleVote(message)
+		c.election.handleVote(message)
 	case MessageVoteResponse:
-		c.handleVoteResponse(message)
+		c.election.handleVoteResponse(message)
 	case MessageRelease:
 		c.sendMessage(Message{Type: MessageReleaseResponse, To: message.From, ReleaseResponse: &ReleaseResponse{ReleasedTerm: message.Release.Term}})
 	case MessageProbe:
@@ -198,9 +184,9 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	case MessageProbeResponse:
 		c.handleProbeResponse(message)
 	case MessageQuery:
-		c.handleQuery(message)
+		c.query.handleQuery(message)
 	case MessageQueryResponse:
-		c.handleQueryResponse(message)
+		c.query.handleQueryResponse(message)
 	case MessageSnapshotResponse:
 		c.handleSnapshotResponse(message)
 	}
@@ -213,16 +199,16 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 	c.now = now
 	deadline := clock.Never
 	if c.isLoaded {
-		c.resolveSuspectedRollback()
+		c.restart.resolveSuspectedRollback()
 		c.delegation.advanceGrant()
 		if c.leader == nil {
 			c.advanceFollower()
-			deadline = min(c.advanceElection(), c.getDiskTestTime())
+			deadline = min(c.election.advanceElection(), c.election.getDiskTestTime())
 		}
 		if c.leader != nil {
 			deadline = c.advanceLeader()
 		}
-		deadline = min(deadline, c.advanceContact(), c.advanceQuery(), c.advanceOutage(), c.advanceLatency())
+		deadline = min(deadline, c.advanceContact(), c.query.advanceQuery(), c.outage.advanceOutage(), c.advanceLatency())
 		deadline = min(deadline, c.getCommitWriteTime())
 		c.checkInvariants()
 	}
@@ -238,9 +224,7 @@ func (c *Core) ConsumeGrant(now clock.Reading) {
 // ReportConnected resends at once whatever peer may have missed while it had no connection.
 func (c *Core) ReportConnected(peer NodeID) {
 	c.release.resendTime, c.contact.probeTime = 0, 0
-	if peer == c.outage.leader {
-		c.outage.lateAppendDeadline = beginning
-	}
+	c.outage.recordConnection(peer)
 	c.election.resendRequests()
 	if c.leader != nil {
 		if progress := c.leader.findProgress(peer); progress != nil {
@@ -255,7 +239,7 @@ func (c *Core) TakeMessages() []Message { return c.outbox.takeMessages() }
 // TakeWrite returns the next batch for stable storage, if there is one and none is in flight.
 // The batch is valid until the next call to the Core.
 func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
-	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < min(c.getDiskTestTime(), c.getLatencyTestTime(), c.getCommitWriteTime()) {
+	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < min(c.election.getDiskTestTime(), c.getLatencyTestTime(), c.getCommitWriteTime()) {
 		return Write{}, false
 	}
 	c.state.FeatureVersion = max(c.state.FeatureVersion, c.log.getRegistry().FeatureVersion)
@@ -331,17 +315,4 @@ func (c *Core) handleHigherTerm(term Term) {
 	c.adoptTerm(term)
 }
 
-// getWriteDuration returns for how long the write in flight has been outstanding.
-func (c *Core) getWriteDuration() time.Duration {
-	if !c.isWriting {
-		return 0
-	}
-	return c.now.Raw.Sub(c.writeStart)
-}
-
 func (c *Core) renewNonce() { c.nonce = c.random.Uint64() | 1 }
-
-// scaleTimeout returns the election timeout divided by divisor.
-func (c *Core) scaleTimeout(divisor int) time.Duration {
-	return c.config.Timing.ElectionTimeout / time.Duration(divisor)
-}

@@ -141,8 +141,8 @@ func (d *delegation) consumeAppends(progress *GrantProgress) {
 		state.received = max(state.received, progress.Entries[count-1].Index)
 	}
 	c.log.advanceCommit(progress.Commit)
-	if progress.LeaderAck > c.query.leaderAck.Index {
-		c.recordLeaderAck(LeaderAck{Index: progress.LeaderAck, Leader: d.leader, Generation: c.GetGeneration(d.leader)}, c.log.commit)
+	if progress.LeaderAck > c.query.getLeaderAckIndex() {
+		c.query.recordLeaderAck(LeaderAck{Index: progress.LeaderAck, Leader: d.leader, Generation: c.GetGeneration(d.leader)}, c.log.commit)
 	}
 	if wasReported {
 		// The service has acknowledged the rest, and a response would only wake the leader.
@@ -175,7 +175,7 @@ func (d *delegation) findDelegatingLeader() NodeID {
 		if c.log.applied >= c.leader.firstIndex && c.countOwnVote() == 1 && c.GetFeatureVersionAt(c.log.applied) >= FeatureVersionConfirmedCommits {
 			return c.config.ID
 		}
-	case c.state.Term > c.release.newest.Term && !c.isRestartCheckRunning() && c.canAcknowledge() && c.CheckFeatureSupport() == nil:
+	case c.state.Term > c.release.newest.Term && !c.restart.isRestartCheckRunning() && c.restart.canAcknowledge() && c.CheckFeatureSupport() == nil:
 		return c.follower.leader
 	}
 	return None

@@ -94,7 +94,7 @@ func (d *delegation) consumeAcknowledgements(consumed *GrantProgress) {
 		}
 		answered := consumed.Followers[route.slot]
 		if match := min(answered.Match, c.log.getLastIndex()); match > follower.match {
-			c.raiseMatch(follower, match)
+			c.leader.raiseMatch(follower, match)
 			follower.sent, follower.windowStart, route.retryDelay = max(follower.sent, match), max(follower.windowStart, match), 0
 		}
 		follower.commitAck = max(follower.commitAck, answered.CommitAck)
@@ -115,7 +115,7 @@ func (d *delegation) consumeAcknowledgements(consumed *GrantProgress) {
 		if !defect.ReadIgnoresServiceCommit {
 			c.disclosedCommit = max(c.disclosedCommit, consumed.Commit)
 		}
-		c.updateCommit()
+		c.leader.updateCommit()
 	}
 }
 
@@ -169,7 +169,7 @@ func (d *delegation) canRoute(follower *progress) bool {
 	if follower.route.isActive {
 		maxSize = maxRoutedSize
 	}
-	return follower.route.grant != 0 && (follower.isCounted() || defect.FormerVoterCounts) && c.isResponsive(follower) && c.leader.transfer.target == None &&
+	return follower.route.grant != 0 && (follower.isCounted() || defect.FormerVoterCounts) && c.leader.isResponsive(follower) && c.leader.transfer.target == None &&
 		start >= max(c.log.base.Index, c.leader.firstIndex, c.leader.undelegableIndex) && c.log.measureSize(start, c.log.getLastIndex()) <= maxSize
 }
 
@@ -245,5 +245,5 @@ func (d *delegation) getAnsweredRound() Round {
 	if state.readRound <= state.confirmedRound && d.routing.submittedRound <= state.confirmedRound {
 		return state.confirmedRound
 	}
-	return computeQuorumValue(d.core, state.round, func(follower *progress) Round { return max(follower.round, follower.route.answered.Round) })
+	return computeQuorumValue(d.core.leader, state.round, func(follower *progress) Round { return max(follower.round, follower.route.answered.Round) })
 }

@@ -13,36 +13,43 @@ type entryDelivery struct {
 	nonce    uint64
 }
 
+type deliveryLimiter struct {
+	*localNode
+	host interface{ sendMessage(message Message) }
+
+	// inFlight holds the messages of entries that may be in flight, and sentCount numbers them.
+	inFlight  map[NodeID]entryDelivery
+	sentCount uint64
+}
+
 // admitDelivery reports whether entries may be sent to peer, which has reported the entry at reached.
 // Otherwise it repeats the ping, which may have been lost.
-func (c *Core) admitDelivery(peer NodeID, reached Position) bool {
-	delivery, found := c.contact.deliveries[peer]
-	if !found || !reached.IsBefore(delivery.last) || c.now.Raw.Sub(delivery.sendTime) >= c.scaleTimeout(1) {
+func (l *deliveryLimiter) admitDelivery(peer NodeID, reached Position) bool {
+	delivery, found := l.inFlight[peer]
+	if !found || !reached.IsBefore(delivery.last) || l.now.Raw.Sub(delivery.sendTime) >= l.scaleTimeout(1) {
 		return true
 	}
-	c.sendMessage(Message{Type: MessagePing, To: peer, Ping: &Ping{Nonce: delivery.nonce}})
+	l.host.sendMessage(Message{Type: MessagePing, To: peer, Ping: &Ping{Nonce: delivery.nonce}})
 	return false
 }
 
 // sendDelivery sends message, and a ping if it has entries.
-func (c *Core) sendDelivery(message Message) {
-	if c.sendMessage(message); len(message.Entries) == 0 {
+func (l *deliveryLimiter) sendDelivery(message Message) {
+	if l.host.sendMessage(message); len(message.Entries) == 0 {
 		return
 	}
-	state := &c.contact
-	if state.deliveries == nil {
-		state.deliveries = map[NodeID]entryDelivery{}
-	}
-	state.deliveryCount++
-	nonce := uint64(checkKindDelivery)<<checkKindShift | state.deliveryCount
-	state.deliveries[message.To] = entryDelivery{logSuffix{entries: message.Entries}.getLastPosition(), c.now.Raw, nonce}
-	c.sendMessage(Message{Type: MessagePing, To: message.To, Ping: &Ping{Nonce: nonce}})
+	l.sentCount++
+	nonce := uint64(checkKindDelivery)<<checkKindShift | l.sentCount
+	l.inFlight[message.To] = entryDelivery{logSuffix{entries: message.Entries}.getLastPosition(), l.now.Raw, nonce}
+	l.host.sendMessage(Message{Type: MessagePing, To: message.To, Ping: &Ping{Nonce: nonce}})
 }
 
-func (c *Core) handleDeliveryPing(message *Message) {
+func (l *deliveryLimiter) handleDeliveryPing(message *Message) {
 	if message.Type == MessagePing {
-		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Ping: &Ping{Nonce: message.Ping.Nonce}})
-	} else if c.contact.deliveries[message.From].nonce == message.Ping.Nonce {
-		delete(c.contact.deliveries, message.From)
+		l.host.sendMessage(Message{Type: MessagePingResponse, To: message.From, Ping: &Ping{Nonce: message.Ping.Nonce}})
+	} else if l.inFlight[message.From].nonce == message.Ping.Nonce {
+		l.forgetDelivery(message.From)
 	}
 }
+
+func (l *deliveryLimiter) forgetDelivery(peer NodeID) { delete(l.inFlight, peer) }

@@ -24,7 +24,7 @@ func TestEntriesAreRepeatedOnlyAfterTheirPingIsEchoed(t *testing.T) {
 				for range 5 {
 					network.runScript("advance 300ms")
 					if name == "relayed copy" {
-						holder.restart = &restartCheck{logs: map[NodeID]Position{}, relayed: logSuffix{entries: []Entry{{Index: 100, Term: request.Term, Data: data}}}}
+						holder.restart.check = &restartCheck{logs: map[NodeID]Position{}, relayed: logSuffix{entries: []Entry{{Index: 100, Term: request.Term, Data: data}}}}
 					}
 					network.deliverMessage(&request)
 					sent = append(sent, holder.TakeMessages()...)
@@ -43,8 +43,8 @@ func TestEntriesThatCannotBeMergedAreNotRequestedAgainAtOnce(t *testing.T) {
 	network.nodes[1].core.CompactLog(0, 0)
 	network.runScript("restart 3", "advance 1s")
 	core := network.nodes[2].core
-	require.Len(t, core.restart.relayed.entries, 1)
-	require.False(t, core.newProbe(2).RequestsEntries)
+	require.Len(t, core.restart.check.relayed.entries, 1)
+	require.False(t, core.restart.newProbe(2).RequestsEntries)
 }
 
 func TestLostPingIsRepeatedAndEntriesFollowAfterAnElectionTimeout(t *testing.T) {

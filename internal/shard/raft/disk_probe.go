@@ -23,7 +23,7 @@ func (c *Core) verifyDisks(target *progress) bool {
 		return true
 	}
 	if probe.index != 0 {
-		if target.match < probe.index || !c.isProbeSynced(probe.index) {
+		if target.match < probe.index || !c.leader.isProbeSynced(probe.index) {
 			return false
 		}
 		if probe.hasSucceeded = c.now.Raw.Sub(probe.appendTime) <= maxAge; probe.hasSucceeded {
@@ -34,22 +34,22 @@ func (c *Core) verifyDisks(target *progress) bool {
 	return false
 }
 
-func (c *Core) isProbeSynced(index Index) bool {
-	return c.isMajority(c.log.stable >= index, func(follower *progress) bool {
-		return follower.match >= index || slices.Contains(c.leader.transfer.options.ProbeExemptions, follower.id)
+func (l *leaderState) isProbeSynced(index Index) bool {
+	return l.isMajority(l.log.stable >= index, func(follower *progress) bool {
+		return follower.match >= index || slices.Contains(l.transfer.options.ProbeExemptions, follower.id)
 	})
 }
 
 // isMajority reports whether the voters that isIncluded accepts, and this node if includesSelf, are a majority.
-func (c *Core) isMajority(includesSelf bool, isIncluded func(*progress) bool) bool {
+func (l *leaderState) isMajority(includesSelf bool, isIncluded func(*progress) bool) bool {
 	voterCount := 0
 	if includesSelf {
-		voterCount = c.countOwnVote()
+		voterCount = l.countOwnVote()
 	}
-	for _, follower := range c.leader.followers {
+	for _, follower := range l.followers {
 		if follower.isCounted() && isIncluded(follower) {
 			voterCount++
 		}
 	}
-	return voterCount >= c.log.getMembership().CountQuorum()
+	return voterCount >= l.log.getMembership().CountQuorum()
 }

@@ -34,34 +34,34 @@ func (s driftSample) measureSince(first driftSample) (shortest, longest time.Dur
 func (t Timing) computeMaxRateRatio() float64 { return (1 + t.MaxClockDrift) / (1 - t.MaxClockDrift) }
 
 // isFollowerClockSlow reports whether follower, as a leader, could not count this node toward its lease.
-func (c *Core) isFollowerClockSlow(follower *progress) bool {
-	return 1+follower.drift.drift < 1/c.config.Timing.computeMaxRateRatio()
+func (l *leaderState) isFollowerClockSlow(follower *progress) bool {
+	return 1+follower.drift.drift < 1/l.config.Timing.computeMaxRateRatio()
 }
 
-func (c *Core) measureDrift(follower *progress, response *AppendResponse) {
-	sendTime, found := c.leader.findSendTime(response.Round)
+func (l *leaderState) measureDrift(follower *progress, response *AppendResponse) {
+	sendTime, found := l.findSendTime(response.Round)
 	if !found {
 		return
 	}
 	meter := &follower.drift
-	sample := driftSample{sent: sendTime.Raw, peer: response.SenderTime, received: c.now.Raw}
-	c.checkClockRate(follower, response.Nonce, sample)
+	sample := driftSample{sent: sendTime.Raw, peer: response.SenderTime, received: l.now.Raw}
+	l.checkClockRate(follower, response.Nonce, sample)
 	if meter.nonce != response.Nonce {
 		*meter = driftMeter{nonce: response.Nonce, first: sample, origin: sample}
 		return
 	}
-	if shortest, _ := sample.measureSince(meter.first); shortest < c.config.Timing.ElectionTimeout {
+	if shortest, _ := sample.measureSince(meter.first); shortest < l.config.Timing.ElectionTimeout {
 		return
 	}
 	meter.first, meter.drift = sample, sample.computeDrift(meter.first)
 	if drift := sample.computeDrift(meter.origin); math.Abs(drift) > math.Abs(meter.drift) {
 		meter.drift = drift
 	}
-	isExceeded := 1+meter.drift > c.config.Timing.computeMaxRateRatio() || c.isFollowerClockSlow(follower)
+	isExceeded := 1+meter.drift > l.config.Timing.computeMaxRateRatio() || l.isFollowerClockSlow(follower)
 	if isExceeded {
-		c.emitEvent(EventDriftExceeded, follower.id)
+		l.emitEvent(EventDriftExceeded, follower.id)
 	}
-	if age, _ := sample.measureSince(meter.origin); isExceeded || age >= maxDriftIntervalCount*c.config.Timing.ElectionTimeout {
+	if age, _ := sample.measureSince(meter.origin); isExceeded || age >= maxDriftIntervalCount*l.config.Timing.ElectionTimeout {
 		meter.origin = sample
 	}
 }

@@ -57,7 +57,9 @@ func decodeCheckNonce(nonce uint64) checkNonce {
 	return checkNonce{kind: checkKind(nonce >> checkKindShift), voter: NodeID(nonce >> checkTimeBits & math.MaxUint32), sendTime: nonce & checkTimeMask}
 }
 
-func (c *Core) getCheckTime() uint64 { return uint64(c.now.Raw.Sub(0).Milliseconds()) & checkTimeMask }
+func (n *localNode) getCheckTime() uint64 {
+	return uint64(n.now.Raw.Sub(0).Milliseconds()) & checkTimeMask
+}
 
 // electabilityCheck is a leader's record of the checks of one follower.
 type electabilityCheck struct {
@@ -76,34 +78,34 @@ func (c *Core) RequestElectability() {
 }
 
 // sendChecks needs no timer, because a leader runs at least once per heartbeat interval.
-func (c *Core) sendChecks() {
-	isChecking := c.now.Raw < c.leader.latency.checkUntil || c.leader.transfer.target != None
-	for _, follower := range c.leader.followers {
+func (l *leaderState) sendChecks() {
+	isChecking := l.now.Raw < l.latency.checkUntil || l.transfer.target != None
+	for _, follower := range l.followers {
 		check := &follower.check
 		if !isChecking {
 			*check = electabilityCheck{}
 		}
-		if !isChecking || !follower.isCounted() || c.now.Raw < check.sendTime {
+		if !isChecking || !follower.isCounted() || l.now.Raw < check.sendTime {
 			continue
 		}
 		if !check.timer.isRunning {
-			check.timer.startOperation(c.now.Raw)
+			check.timer.startOperation(l.now.Raw)
 		}
 		// Each check causes an answer from every voter. Several per round trip would keep a congested link full.
-		resendInterval := max(c.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, c.scaleCurrentTimeout(checkIntervalDivisor)))
-		check.sendTime = c.now.Raw.Add(resendInterval)
-		c.sendMessage(Message{Type: MessagePing, To: follower.id, Ping: &Ping{Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()}})
+		resendInterval := max(l.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, l.scaleCurrentTimeout(checkIntervalDivisor)))
+		check.sendTime = l.now.Raw.Add(resendInterval)
+		l.host.sendMessage(Message{Type: MessagePing, To: follower.id, Ping: &Ping{Nonce: checkNonce{kind: checkKindDirect, sendTime: l.getCheckTime()}.encodeNonce()}})
 	}
 }
 
 func (c *Core) handleCheck(message *Message, nonce checkNonce) {
 	switch {
 	case nonce.kind == checkKindDelivery:
-		c.handleDeliveryPing(message)
+		c.deliveries.handleDeliveryPing(message)
 	case message.Type == MessagePing:
 		c.acceptCheck(message.From, nonce)
 	case nonce.kind == checkKindDirect && c.leader != nil:
-		c.recordCheckAnswer(message.From, nonce)
+		c.leader.recordCheckAnswer(message.From, nonce)
 	case nonce.kind == checkKindRelayed && c.follower.leader != None:
 		nonce.kind, nonce.voter = checkKindDirect, message.From
 		c.sendMessage(Message{Type: MessagePingResponse, To: c.follower.leader, Ping: &Ping{Nonce: nonce.encodeNonce()}})
@@ -132,7 +134,7 @@ func (c *Core) acceptCheck(requester NodeID, nonce checkNonce) {
 func (c *Core) sendCheckAnswers() {
 	switch {
 	case len(c.ping.checkAnswers) == 0:
-	case c.now.Raw < c.getRestartVoteTime(Position{Term: math.MaxInt64}):
+	case c.now.Raw < c.restart.getRestartVoteTime(Position{Term: math.MaxInt64}):
 		c.ping.checkAnswers = nil
 	case !c.diskLatency.hasCompletedSince(c.now.Raw.Add(-c.scaleCurrentTimeout(checkIntervalDivisor))):
 		c.election.requestDiskTest()
@@ -144,42 +146,42 @@ func (c *Core) sendCheckAnswers() {
 	}
 }
 
-func (c *Core) recordCheckAnswer(id NodeID, nonce checkNonce) {
-	follower := c.leader.findProgress(id)
+func (l *leaderState) recordCheckAnswer(id NodeID, nonce checkNonce) {
+	follower := l.findProgress(id)
 	if follower == nil || follower.check.sendTime == 0 {
 		return
 	}
 	check := &follower.check
 	// The added millisecond undoes the rounding.
-	sendTime := c.now.Raw.Add(time.Millisecond - time.Duration((c.getCheckTime()-nonce.sendTime)&checkTimeMask)*time.Millisecond)
+	sendTime := l.now.Raw.Add(time.Millisecond - time.Duration((l.getCheckTime()-nonce.sendTime)&checkTimeMask)*time.Millisecond)
 	check.voters.addNode(nonce.voter, sendTime)
-	if check.timer.isRunning && c.isElectedBy(follower, check.voters, check.timer.startTime) {
-		check.timer.completeOperation(c.now.Raw)
-		check.sendTime = c.now.Raw.Add(c.scaleCurrentTimeout(checkIntervalDivisor))
+	if check.timer.isRunning && l.isElectedBy(follower, check.voters, check.timer.startTime) {
+		check.timer.completeOperation(l.now.Raw)
+		check.sendTime = l.now.Raw.Add(l.scaleCurrentTimeout(checkIntervalDivisor))
 	}
 }
 
 // isElectedBy reports whether a majority that includes follower has answered checks that were sent at or after since,
 // and that have not expired.
-func (c *Core) isElectedBy(follower *progress, voters nodeTimes, since clock.Instant) bool {
-	since = max(since, c.now.Raw.Add(-c.scaleCurrentTimeout(checkLifetimeDivisor)-checkRoundTripCount*follower.roundTrip))
+func (l *leaderState) isElectedBy(follower *progress, voters nodeTimes, since clock.Instant) bool {
+	since = max(since, l.now.Raw.Add(-l.scaleCurrentTimeout(checkLifetimeDivisor)-checkRoundTripCount*follower.roundTrip))
 	index := voters.findIndex(follower.id)
-	return index >= 0 && voters[index].time >= since && voters.countVoters(c.log.getMembership(), since) >= c.log.getMembership().CountQuorum()
+	return index >= 0 && voters[index].time >= since && voters.countVoters(l.log.getMembership(), since) >= l.log.getMembership().CountQuorum()
 }
 
 // isElectable reports whether a check of follower has recently succeeded.
-func (c *Core) isElectable(follower *progress) bool {
+func (l *leaderState) isElectable(follower *progress) bool {
 	timer := follower.check.timer
-	return timer.hasCompletedSince(c.now.Raw.Add(-2 * c.scaleCurrentTimeout(checkIntervalDivisor)))
+	return timer.hasCompletedSince(l.now.Raw.Add(-2 * l.scaleCurrentTimeout(checkIntervalDivisor)))
 }
 
 // reachesOtherVoter reports whether a voter has answered a check through follower, although it has acknowledged
 // no round that this leader sent in the E/4 before that check. With mustBeWithinLog, a voter that is known to need a snapshot does not count.
-func (c *Core) reachesOtherVoter(follower *progress, mustBeWithinLog bool) bool {
+func (l *leaderState) reachesOtherVoter(follower *progress, mustBeWithinLog bool) bool {
 	check := follower.check
 	return slices.ContainsFunc(check.voters, func(answer nodeTime) bool {
-		voter := c.leader.findProgress(answer.id)
-		return voter != nil && voter != follower && voter.isCounted() && !c.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
-			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleCurrentTimeout(confirmationTimeoutDivisor)) && (!mustBeWithinLog || !c.isBehindLog(voter))
+		voter := l.findProgress(answer.id)
+		return voter != nil && voter != follower && voter.isCounted() && !l.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
+			voter.lastResponse < answer.time.Add(voter.roundTrip-l.scaleCurrentTimeout(confirmationTimeoutDivisor)) && (!mustBeWithinLog || !l.isBehindLog(voter))
 	})
 }

@@ -23,12 +23,24 @@ const (
 	preVoteLifetimeDivisor = 2
 )
 
+// electionHost is what an election needs of the Core.
+type electionHost interface {
+	IsLeader() bool
+	adoptTerm(term Term)
+	becomeLeader(result electionResult)
+	isProbingSince(since clock.Instant) bool
+	sendMessage(message Message)
+}
+
 // election is the state of a node's campaign and of its votes. A candidate that starts a new
 // pre-vote remains a candidate, and counts votes until its term changes.
-//
-// Only the files election*.go use its fields. The rest of the core passes on the four vote messages, calls advanceElection,
-// scheduleCampaign and the methods of this type, and receives an electionResult in becomeLeader.
 type election struct {
+	*localNode
+	host    electionHost
+	restart *restartGuard
+
+	// formerVoterDeadline, unless nil, ends the wait of awaitFormerVoters.
+	formerVoterDeadline *clock.Instant
 	// isDisabled is set by DisableCampaigns.
 	isDisabled bool
 
@@ -81,6 +93,7 @@ func (e *election) mayCampaign() bool  { return !e.isDisabled }
 
 // withdrawCandidacy follows a change of the log, because the votes were granted for its earlier end.
 func (e *election) withdrawCandidacy() { e.isCandidate = false }
+func (c *Core) withdrawCandidacy()     { c.election.withdrawCandidacy() }
 
 // dropPendingGrant keeps a vote that is not durable yet from being sent.
 func (e *election) dropPendingGrant() { e.pendingGrant.To = None }
@@ -100,6 +113,8 @@ func (e *election) cancelCampaign() {
 }
 
 // DisableCampaigns keeps this node from becoming the leader again. It still votes.
-func (c *Core) DisableCampaigns() { c.election.isDisabled, c.election.isCandidate = true, false }
+func (c *Core) DisableCampaigns() { c.election.disableCampaigns() }
 
-func (c *Core) getResendInterval() time.Duration { return c.scaleCurrentTimeout(resendDivisor) }
+func (e *election) disableCampaigns() { e.isDisabled, e.isCandidate = true, false }
+
+func (n *localNode) getResendInterval() time.Duration { return n.scaleCurrentTimeout(resendDivisor) }

@@ -73,78 +73,78 @@ func (a preVoteRequester) isBlocking(b preVoteRequester) bool {
 
 // canSupportRequesters is false while this node would vote for no log, whatever time passes. A requester
 // that counted on it would block the others without being able to win.
-func (c *Core) canSupportRequesters() bool {
-	voteTime := max(c.getVoteTime(Position{Index: math.MaxInt64, Term: math.MaxInt64}), c.election.votedUntil)
-	isWaitEndless := voteTime == clock.Never || c.clockStop.isActive && c.now.Raw < voteTime
-	return c.canSyncVote() && !isWaitEndless
+func (e *election) canSupportRequesters() bool {
+	voteTime := max(e.getVoteTime(Position{Index: math.MaxInt64, Term: math.MaxInt64}), e.votedUntil)
+	isWaitEndless := voteTime == clock.Never || e.clockStop.isActive && e.now.Raw < voteTime
+	return e.canSyncVote() && !isWaitEndless
 }
 
 // recordSupport notes whether the sender of answer could vote for this node once its timeouts have passed.
-func (c *Core) recordSupport(answer *Message) {
+func (e *election) recordSupport(answer *Message) {
 	response := answer.ProbeResponse
-	if c.election.peerLogs == nil {
-		c.election.peerLogs = map[NodeID]Position{}
+	if e.peerLogs == nil {
+		e.peerLogs = map[NodeID]Position{}
 	}
-	c.election.peerLogs[answer.From] = response.Last
-	isRefused := (response.IsRecovering && !defect.WipedNodeVotes) || response.CannotVote || c.log.getLastPosition().IsBefore(pickNewer(response.Last, response.Committed))
-	roundTrip := c.now.Raw.Sub(cmp.Or(response.SendTime, c.now.Raw))
-	c.setSignal(answer.From, signalCanVote, !isRefused)
-	c.setSignal(answer.From, signalCanVoteQuickly, !isRefused && roundTrip <= c.scaleCurrentTimeout(slowRoundTripDivisor))
+	e.peerLogs[answer.From] = response.Last
+	isRefused := (response.IsRecovering && !defect.WipedNodeVotes) || response.CannotVote || e.log.getLastPosition().IsBefore(pickNewer(response.Last, response.Committed))
+	roundTrip := e.now.Raw.Sub(cmp.Or(response.SendTime, e.now.Raw))
+	e.setSignal(answer.From, signalCanVote, !isRefused)
+	e.setSignal(answer.From, signalCanVoteQuickly, !isRefused && roundTrip <= e.scaleCurrentTimeout(slowRoundTripDivisor))
 }
 
 // checkSupport reports whether a majority could vote for this node, and whether that is known, which
 // requires that the first probes have had time to be answered.
-func (c *Core) checkSupport() (hasSupport, isKnown bool) {
-	since := c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))
-	return c.hasQuorumSignal(signalCanVote, since), c.contact.probingSince < since
+func (e *election) checkSupport() (hasSupport, isKnown bool) {
+	since := e.now.Raw.Add(-e.scaleCurrentTimeout(supportTimeoutDivisor))
+	return e.hasQuorumSignal(signalCanVote, since), e.host.isProbingSince(since)
 }
 
-func (c *Core) describeOwnRequester() preVoteRequester {
-	own := preVoteRequester{id: c.config.ID, position: c.log.getLastPosition()}
-	hasSupport, isKnown := c.checkSupport()
+func (e *election) describeOwnRequester() preVoteRequester {
+	own := preVoteRequester{id: e.config.ID, position: e.log.getLastPosition()}
+	hasSupport, isKnown := e.checkSupport()
 	switch {
 	case isKnown && !hasSupport:
 		own.precedence = unelectablePrecedence
-	case c.election.isSuccessor:
+	case e.isSuccessor:
 		own.precedence = successorPrecedence
 	default:
-		own.precedence = successorPrecedence - 1 - Precedence(c.computeRank())
+		own.precedence = successorPrecedence - 1 - Precedence(e.computeRank())
 	}
-	if hasSupport && !c.hasQuorumSignal(signalCanVoteQuickly, c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))) {
+	if hasSupport && !e.hasQuorumSignal(signalCanVoteQuickly, e.now.Raw.Add(-e.scaleCurrentTimeout(supportTimeoutDivisor))) {
 		own.precedence -= slowPrecedenceOffset
 	}
 	return own
 }
 
 // recordRequester keeps the first in the order among the peers that are asking.
-func (c *Core) recordRequester(requester preVoteRequester) {
-	if !c.isBlockedByPeer(requester) && (requester.isElectable() || requester.id == c.election.firstRequester.id) {
-		c.election.firstRequester = requester
+func (e *election) recordRequester(requester preVoteRequester) {
+	if !e.isBlockedByPeer(requester) && (requester.isElectable() || requester.id == e.firstRequester.id) {
+		e.firstRequester = requester
 	}
 }
 
 // isBlockedByPeer is false while the clocks stand still, because no request would ever expire.
-func (c *Core) isBlockedByPeer(requester preVoteRequester) bool {
-	first := c.election.firstRequester
-	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleCurrentTimeout(requesterTimeoutDivisor)
+func (e *election) isBlockedByPeer(requester preVoteRequester) bool {
+	first := e.firstRequester
+	return first.isBlocking(requester) && !e.clockStop.isActive && e.now.Raw.Sub(first.requestTime) < e.scaleCurrentTimeout(requesterTimeoutDivisor)
 }
 
 // isBlockedByFasterPeer reports whether this node's round trips are slow or fail, while an electable peer with fast ones is asking.
-func (c *Core) isBlockedByFasterPeer() bool {
-	own := c.describeOwnRequester()
-	return (own.isSlow() || !own.isElectable()) && !c.election.firstRequester.isSlow() && c.isBlockedByPeer(own)
+func (e *election) isBlockedByFasterPeer() bool {
+	own := e.describeOwnRequester()
+	return (own.isSlow() || !own.isElectable()) && !e.firstRequester.isSlow() && e.isBlockedByPeer(own)
 }
 
 // isVoteReserved reports whether a peer that precedes the sender of request may be about to campaign for
 // request.Term, in which this node has not voted. Any message may already have raised this node to that term.
-func (c *Core) isVoteReserved(request *Message) bool {
-	isVoteUnused := request.Term > c.state.Term || request.Term == c.state.Term && c.state.Vote == None
+func (e *election) isVoteReserved(request *Message) bool {
+	isVoteUnused := request.Term > e.state.Term || request.Term == e.state.Term && e.state.Vote == None
 	candidate := preVoteRequester{id: request.From, position: request.Vote.Last, precedence: request.Vote.Precedence}
-	return isVoteUnused && c.election.firstRequester.requestTerm < request.Term && c.isBlockedByPeer(candidate)
+	return isVoteUnused && e.firstRequester.requestTerm < request.Term && e.isBlockedByPeer(candidate)
 }
 
 // isFirstRequester reports whether requester may be electable, and neither a peer nor this node precedes it.
-func (c *Core) isFirstRequester(requester preVoteRequester) bool {
-	isBlockedBySelf := c.election.isPreVoting && c.describeOwnRequester().isBlocking(requester)
-	return requester.precedence != unelectablePrecedence && !isBlockedBySelf && !c.isBlockedByPeer(requester)
+func (e *election) isFirstRequester(requester preVoteRequester) bool {
+	isBlockedBySelf := e.isPreVoting && e.describeOwnRequester().isBlocking(requester)
+	return requester.precedence != unelectablePrecedence && !isBlockedBySelf && !e.isBlockedByPeer(requester)
 }

@@ -135,7 +135,7 @@ func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
 		core, now := newLeaderlessCore()
 		now.Raw = now.Raw.Add(time.Minute)
 		core.AdvanceTimers(now)
-		core.becomeCandidate()
+		core.election.becomeCandidate()
 		core.TakeWrite(now)
 		core.CompleteWrite()
 		term := core.GetTerm()
@@ -156,7 +156,7 @@ func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
 func TestCandidateGrantsNoPreVoteWhileAReservedVoteMayArrive(t *testing.T) {
 	for elapsed, expected := range map[time.Duration]bool{2400 * time.Millisecond: false, 3 * time.Second: true} {
 		core, now := newLeaderlessCore()
-		core.becomeCandidate()
+		core.election.becomeCandidate()
 		core.TakeWrite(now)
 		core.CompleteWrite()
 		core.AdvanceTimers(now)

@@ -8,84 +8,82 @@ import (
 // This file holds the voter's side of an election.
 
 // getVoteTime returns the instant from which this node may vote for a log that ends at position.
-func (c *Core) getVoteTime(position Position) clock.Instant {
-	if c.state.IsRecovering && !defect.WipedNodeVotes || c.isSuspended() || position.IsBefore(c.log.getLastPosition()) || position.IsBefore(c.state.KnownCommit) {
+func (e *election) getVoteTime(position Position) clock.Instant {
+	if e.state.IsRecovering && !defect.WipedNodeVotes || e.isSuspended() || position.IsBefore(e.log.getLastPosition()) || position.IsBefore(e.state.KnownCommit) {
 		return clock.Never
 	}
-	if c.hasConflict() || !c.IsLogObsolete() && c.log.contradictsCommit(position) {
+	if e.hasConflict() || !e.IsLogObsolete() && e.log.contradictsCommit(position) {
 		return clock.Never
 	}
-	return max(c.promise.until, c.getRestartVoteTime(position))
+	return max(e.promise.until, e.restart.getRestartVoteTime(position))
 }
 
 // getElectionDeadline returns the instant before which this node grants no pre-vote. A candidate waits longer than
 // its voters, because isVoteReserved delays a vote by up to a round trip. It would win just as the requester raises the term.
-func (c *Core) getElectionDeadline() clock.Instant {
-	if c.election.isCandidate {
-		return c.election.votedUntil.Add(c.scaleCurrentTimeout(backoffDivisor))
+func (e *election) getElectionDeadline() clock.Instant {
+	if e.isCandidate {
+		return e.votedUntil.Add(e.scaleCurrentTimeout(backoffDivisor))
 	}
-	return c.election.votedUntil
+	return e.votedUntil
 }
 
 func newVoteResponse(request *Message, isGranted bool) Message {
 	return Message{Type: request.Type + 1, To: request.From, VoteResponse: &VoteResponse{RequestTerm: request.Term, Last: request.Vote.Last, IsRejected: !isGranted}}
 }
 
-func (c *Core) handlePreVote(message *Message) {
-	state := &c.election
-	requester := preVoteRequester{id: message.From, position: message.Vote.Last, precedence: message.Vote.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
-	c.recordRequester(requester)
-	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Vote.Last), c.getElectionDeadline())
-	canVote = canVote && !state.isSyncingVote && c.isFirstRequester(requester)
-	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleCurrentTimeout(1) {
+func (e *election) handlePreVote(message *Message) {
+	requester := preVoteRequester{id: message.From, position: message.Vote.Last, precedence: message.Vote.Precedence, requestTime: e.now.Raw, requestTerm: message.Term}
+	e.recordRequester(requester)
+	canVote := message.Term >= e.state.Term && e.canSyncVote() && e.now.Raw >= max(e.getVoteTime(message.Vote.Last), e.getElectionDeadline())
+	canVote = canVote && !e.isSyncingVote && e.isFirstRequester(requester)
+	if _, isKnown := e.checkSupport(); canVote && isKnown && e.now.Raw.Sub(e.writeStart) > e.scaleCurrentTimeout(1) {
 		// The periodic tests have stopped, because this node cannot be elected itself.
-		state.awaitsDiskTest = true
+		e.awaitsDiskTest = true
 	}
-	response := newVoteResponse(message, canVote && !state.awaitsDiskTest)
-	response.VoteResponse.TermGap = c.getTermGap(message.Vote.Last)
-	c.sendMessage(response)
-	if c.countOwnVote() == 0 && message.Vote.Last.IsBefore(c.log.getLastPosition()) {
-		state.isBlockingCandidate = true
+	response := newVoteResponse(message, canVote && !e.awaitsDiskTest)
+	response.VoteResponse.TermGap = e.restart.getTermGap(message.Vote.Last)
+	e.host.sendMessage(response)
+	if e.countOwnVote() == 0 && message.Vote.Last.IsBefore(e.log.getLastPosition()) {
+		e.isBlockingCandidate = true
 	}
 }
 
-func (c *Core) handleVote(message *Message) {
-	if c.isPromised() {
-		c.emitEvent(EventVoteRefusedByPromise, message.From)
-		c.sendMessage(newVoteResponse(message, false))
+func (e *election) handleVote(message *Message) {
+	if e.isPromised() {
+		e.emitEvent(EventVoteRefusedByPromise, message.From)
+		e.host.sendMessage(newVoteResponse(message, false))
 		return
 	}
-	if c.isVoteReserved(message) {
+	if e.isVoteReserved(message) {
 		// The candidate repeats its request.
 		return
 	}
-	if message.Term > c.state.Term {
-		c.adoptTerm(message.Term)
+	if message.Term > e.state.Term {
+		e.host.adoptTerm(message.Term)
 	}
-	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)
-	if !isVoteAvailable || c.now.Raw < c.getVoteTime(message.Vote.Last) {
-		c.sendMessage(newVoteResponse(message, false))
+	isVoteAvailable := message.Term == e.state.Term && (e.state.Vote == None || e.state.Vote == message.From)
+	if !isVoteAvailable || e.now.Raw < e.getVoteTime(message.Vote.Last) {
+		e.host.sendMessage(newVoteResponse(message, false))
 		return
 	}
 	// A restart keeps the vote but clears votedUntil. Only the first grant sets it again, because a
 	// candidate that cannot win repeats its request indefinitely.
-	if c.state.Vote == None || c.election.votedUntil == 0 {
-		c.castVote(message.From)
+	if e.state.Vote == None || e.votedUntil == 0 {
+		e.castVote(message.From)
 	}
-	c.election.pendingGrant = newVoteResponse(message, true)
+	e.pendingGrant = newVoteResponse(message, true)
 }
 
-func (c *Core) castVote(candidate NodeID) {
-	c.state.Vote, c.election.isSyncingVote = candidate, true
-	c.election.votedUntil = c.now.Raw.Add(2 * c.scaleCurrentTimeout(backoffDivisor))
-	c.postponeCampaign()
+func (e *election) castVote(candidate NodeID) {
+	e.state.Vote, e.isSyncingVote = candidate, true
+	e.votedUntil = e.now.Raw.Add(2 * e.scaleCurrentTimeout(backoffDivisor))
+	e.postponeCampaign()
 }
 
 // completeVoteSync leaves the election time to finish, however long the sync took. The vote is sent only now, so the
 // winner's first append is a round trip away. A pre-vote granted before that would let its requester depose the winner.
-func (c *Core) completeVoteSync() {
-	state := &c.election
-	state.isSyncingVote = false
-	state.votedUntil = max(state.votedUntil, c.now.Raw.Add(c.scaleCurrentTimeout(slowRoundTripDivisor)))
-	state.waitUntil = max(state.waitUntil, c.now.Raw.Add(c.scaleCurrentTimeout(backoffDivisor)))
+func (e *election) completeVoteSync() {
+	e.isSyncingVote = false
+	e.votedUntil = max(e.votedUntil, e.now.Raw.Add(e.scaleCurrentTimeout(slowRoundTripDivisor)))
+	e.waitUntil = max(e.waitUntil, e.now.Raw.Add(e.scaleCurrentTimeout(backoffDivisor)))
 }

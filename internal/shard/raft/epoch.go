@@ -46,8 +46,8 @@ func (e Epoch) getGeneration() Generation { return Generation{Term: e.getFirstTe
 
 // IsLogObsolete reports whether the log is from an epoch that has ended. Such a node may vote, as
 // a voter with an empty log would, but it never campaigns.
-func (c *Core) IsLogObsolete() bool {
-	return c.log.getLastPosition().Term.GetEpoch() < c.state.Term.GetEpoch()
+func (n *localNode) IsLogObsolete() bool {
+	return n.log.getLastPosition().Term.GetEpoch() < n.state.Term.GetEpoch()
 }
 
 // GetLastPosition returns the position of the last entry of the log.
@@ -122,7 +122,7 @@ func (c *Core) StartEpoch(now clock.Reading, snapshot SnapshotMetadata) error {
 	}
 	c.promise = promise{leader: c.config.ID, term: snapshot.Term, until: now.Raw.Add(c.state.Promise.Duration)}
 	// The snapshot supersedes whatever a rollback has lost.
-	c.restart = nil
+	c.restart.endCheck()
 	c.emitEvent(EventEpochStarted, None)
 	return nil
 }

@@ -59,8 +59,8 @@ func (e Event) DescribeEvent() string {
 	return fmt.Sprintf("%s term=%d peer=n%d", e.Kind, e.Term, e.Peer)
 }
 
-func (c *Core) emitEvent(kind EventKind, peer NodeID) {
-	if c.config.OnEvent != nil {
-		c.config.OnEvent(Event{Kind: kind, Term: c.state.Term, Peer: peer})
+func (n *localNode) emitEvent(kind EventKind, peer NodeID) {
+	if n.config.OnEvent != nil {
+		n.config.OnEvent(Event{Kind: kind, Term: n.state.Term, Peer: peer})
 	}
 }

@@ -64,8 +64,8 @@ func (v FeatureVersion) CheckSupport(required FeatureVersion) error {
 }
 
 // GetFeatureVersion returns the committed feature version. Only that one may be relied on.
-func (c *Core) GetFeatureVersion() FeatureVersion {
-	return c.log.registries.getValueAt(c.log.commit).FeatureVersion
+func (n *localNode) GetFeatureVersion() FeatureVersion {
+	return n.log.registries.getValueAt(n.log.commit).FeatureVersion
 }
 
 // CheckFeatureSupport returns an error while this build is too old for the log of the last leader.
@@ -85,8 +85,8 @@ func (c *Core) acceptLeaderVersion(message *Message) bool {
 
 // acceptFollowerVersion records the version in a follower's response, and reports whether it
 // suffices for this log. A build of FeatureVersionBase cannot tell that by itself.
-func (c *Core) acceptFollowerVersion(follower *progress, version FeatureVersion) bool {
-	isSupported := version >= c.log.getRegistry().FeatureVersion
+func (l *leaderState) acceptFollowerVersion(follower *progress, version FeatureVersion) bool {
+	isSupported := version >= l.log.getRegistry().FeatureVersion
 	if !isSupported {
 		// A follower that is not responsive is sent no snapshot, and is no target of a transfer.
 		follower.lastResponse = beginning
@@ -96,23 +96,23 @@ func (c *Core) acceptFollowerVersion(follower *progress, version FeatureVersion)
 }
 
 // isUpgradeRequired reports whether follower is known to run a build that is too old for this log.
-func (c *Core) isUpgradeRequired(follower *progress) bool {
-	return follower.hasFeatureVersion && follower.featureVersion < c.log.getRegistry().FeatureVersion
+func (l *leaderState) isUpgradeRequired(follower *progress) bool {
+	return follower.hasFeatureVersion && follower.featureVersion < l.log.getRegistry().FeatureVersion
 }
 
 // raiseFeatureVersion appends the highest version that all members, learners included, support.
 // The membership must be committed, or a member that lacks the version could return to it.
-func (c *Core) raiseFeatureVersion() {
-	registry, version := c.log.getRegistry(), c.config.FeatureVersion
-	if version <= registry.FeatureVersion || c.log.commit < max(c.leader.firstIndex, c.log.getMembershipIndex()) || c.leader.transfer.target != None {
+func (l *leaderState) raiseFeatureVersion() {
+	registry, version := l.log.getRegistry(), l.config.FeatureVersion
+	if version <= registry.FeatureVersion || l.log.commit < max(l.firstIndex, l.log.getMembershipIndex()) || l.transfer.target != None {
 		return
 	}
-	for _, follower := range c.leader.followers {
-		if version = min(version, follower.featureVersion); version <= registry.FeatureVersion || !c.isResponsive(follower) {
+	for _, follower := range l.followers {
+		if version = min(version, follower.featureVersion); version <= registry.FeatureVersion || !l.isResponsive(follower) {
 			return
 		}
 	}
 	registry.FeatureVersion = version
-	c.appendRegistry(registry)
-	c.emitEvent(EventFeatureVersionRaised, None)
+	l.appendRegistry(registry)
+	l.emitEvent(EventFeatureVersionRaised, None)
 }

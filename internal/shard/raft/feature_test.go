@@ -50,7 +50,7 @@ func TestUncommittedFeatureVersionIsNotInEffectAndCanBeTruncated(t *testing.T) {
 	network := &testNetwork{t: t}
 	network.runScript("create 3", "split 1 2,3")
 	core := network.nodes[0].core
-	core.appendRegistry(Registry{FeatureVersion: 1})
+	core.leader.appendRegistry(Registry{FeatureVersion: 1})
 	require.Equal(t, FeatureVersionBase, core.GetFeatureVersion())
 	network.runScript("advance 15s", "heal 1 2,3", "heal 2,3 1", "advance 1s")
 	require.Equal(t, FeatureVersionBase, core.log.getRegistry().FeatureVersion)

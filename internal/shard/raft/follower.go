@@ -25,6 +25,9 @@ type followerState struct {
 	recoveryIndex Index
 }
 
+// hasReceivedAppend reports whether this node follows, or has followed, the leader of its term.
+func (c *Core) hasReceivedAppend() bool { return c.follower.leader != None }
+
 func (c *Core) handleAppend(message *Message) {
 	request := message.Append
 	if message.Term < c.state.Term {
@@ -57,10 +60,10 @@ func (c *Core) handleAppend(message *Message) {
 		return
 	}
 	c.election.cancelCampaign()
-	c.formerVoterDeadline = nil
+	c.election.endFormerVoterWait()
 	c.acceptLatencyRequest(message)
 	c.renewPromise(message)
-	c.recordLeaderContact(message.From)
+	c.outage.recordLeaderContact(message.From)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, request.Round)
 	state.isLagging, state.leaderConfirmed = request.IsLagging, request.Confirmed
@@ -68,7 +71,7 @@ func (c *Core) handleAppend(message *Message) {
 	if request.Match > c.log.getLastIndex() || state.isRejecting && request.Previous.Index <= request.Match {
 		c.beginRecovery()
 	}
-	c.checkCopiedEntries(request.Match)
+	c.restart.checkCopiedEntries(request.Match)
 	if request.RecoveryIndex != 0 && request.Nonce == c.nonce {
 		state.recoveryIndex = request.RecoveryIndex
 	}
@@ -101,7 +104,7 @@ func (c *Core) acceptEntries(message *Message) {
 	state.received = max(state.received, request.Previous.Index+Index(len(entries)))
 	c.log.advanceCommit(min(request.Commit, state.received))
 	c.log.advanceConfirmed(request.Confirmed)
-	c.recordLeaderAck(request.LeaderAck, state.received)
+	c.query.recordLeaderAck(request.LeaderAck, state.received)
 	if defect.FollowerAppliesCommit {
 		c.log.advanceConfirmed(request.Commit)
 	}
@@ -109,8 +112,8 @@ func (c *Core) acceptEntries(message *Message) {
 	if len(entries) == 0 || state.received <= state.reported {
 		state.isResponseDue = true
 	}
-	if c.restart != nil && c.log.commit >= request.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
-		c.endRestartCheckIfCurrent()
+	if c.log.commit >= request.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
+		c.restart.endRestartCheckIfCurrent()
 	}
 }
 
@@ -130,7 +133,7 @@ func (c *Core) advanceFollower() {
 	}
 	commitAck := min(c.getCommitAck(), state.received)
 	hasProgress := match > state.reported || commitAck > max(state.reportedAck, state.leaderConfirmed)
-	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && !hasProgress {
+	if !c.isPromiseDurable() || !c.restart.canAcknowledge() || !state.isResponseDue && !hasProgress {
 		return
 	}
 	response := c.outbox.appendResponses.storePayload(AppendResponse{

@@ -69,25 +69,25 @@ type directoryState struct {
 }
 
 // GetGeneration returns the generation that this node states or, for a peer, that the log records.
-func (c *Core) GetGeneration(id NodeID) Generation {
+func (n *localNode) GetGeneration(id NodeID) Generation {
 	switch {
-	case id != c.config.ID:
-		return c.log.getRegistry().getGeneration(id)
-	case c.state.IsRecovering:
+	case id != n.config.ID:
+		return n.log.getRegistry().getGeneration(id)
+	case n.state.IsRecovering:
 		return PendingGeneration
-	case c.stableState.IsRecovering:
-		return c.state.Generation
+	case n.stableState.IsRecovering:
+		return n.state.Generation
 	}
 	// The log must not record a generation that a crash could take back.
-	return c.stableState.Generation
+	return n.stableState.Generation
 }
 
 // assignFirstGeneration distinguishes the directories in use from those that a build of FeatureVersionBase
 // replaced without a record, as soon as the leader's log has version. The node remains a voter, and
 // recordGeneration then supersedes the others. No such build has ever joined a history with an origin.
-func (c *Core) assignFirstGeneration(version FeatureVersion, commit Index) {
-	if version >= FeatureVersionRegistry && c.state.Generation == (Generation{}) && c.state.History.Origin == 0 && !c.state.IsRecovering {
-		c.state.Generation = Generation{Index: commit, Term: c.state.Term}
+func (n *localNode) assignFirstGeneration(version FeatureVersion, commit Index) {
+	if version >= FeatureVersionRegistry && n.state.Generation == (Generation{}) && n.state.History.Origin == 0 && !n.state.IsRecovering {
+		n.state.Generation = Generation{Index: commit, Term: n.state.Term}
 	}
 }
 
@@ -101,8 +101,8 @@ func (c *Core) IsDirectorySuperseded() bool {
 	return c.isSuperseded(c.config.ID, c.GetGeneration(c.config.ID))
 }
 
-func (c *Core) isSuperseded(id NodeID, generation Generation) bool {
-	return generation.IsBefore(c.log.getRegistry().getGeneration(id)) && !defect.SupersededNodeCounts
+func (n *localNode) isSuperseded(id NodeID, generation Generation) bool {
+	return generation.IsBefore(n.log.getRegistry().getGeneration(id)) && !defect.SupersededNodeCounts
 }
 
 // admitGeneration reports whether message counts. Requests always do, because this node's record may be
@@ -140,28 +140,28 @@ func (c *Core) acceptOwnGeneration(message *Message) bool {
 
 // appendRecoveryEntry appends the entry that admits the directory that sent request. A build of
 // FeatureVersionBase stores no generation, so none can be required of it.
-func (c *Core) appendRecoveryEntry(request *Message) Index {
+func (l *leaderState) appendRecoveryEntry(request *Message) Index {
 	var generation Generation
 	if request.Generation == PendingGeneration {
-		generation = Generation{Index: c.log.getLastIndex() + 1, Term: c.state.Term}
+		generation = Generation{Index: l.log.getLastIndex() + 1, Term: l.state.Term}
 	}
-	return c.appendGeneration(request.From, generation)
+	return l.appendGeneration(request.From, generation)
 }
 
 // recordGeneration adds a generation that the log lacks, because a build of FeatureVersionBase
 // admitted it or took the snapshot.
-func (c *Core) recordGeneration(id NodeID, generation Generation) {
-	if generation == PendingGeneration || !c.log.getRegistry().getGeneration(id).IsBefore(generation) {
+func (l *leaderState) recordGeneration(id NodeID, generation Generation) {
+	if generation == PendingGeneration || !l.log.getRegistry().getGeneration(id).IsBefore(generation) {
 		return
 	}
 	// A leader may be no member, and then has no record.
-	if _, isMember := c.log.getMembership().FindMember(id); isMember {
-		c.appendGeneration(id, generation)
+	if _, isMember := l.log.getMembership().FindMember(id); isMember {
+		l.appendGeneration(id, generation)
 	}
 }
 
-func (c *Core) appendGeneration(id NodeID, generation Generation) Index {
-	return c.appendRegistry(c.log.getRegistry().replaceGenerations(c.log.getMembership(), []NodeID{id}, generation))
+func (l *leaderState) appendGeneration(id NodeID, generation Generation) Index {
+	return l.appendRegistry(l.log.getRegistry().replaceGenerations(l.log.getMembership(), []NodeID{id}, generation))
 }
 
 func (r Registry) getGeneration(id NodeID) Generation {

@@ -34,7 +34,7 @@ func TestSupersededDirectoryElectsNoLeader(t *testing.T) {
 
 func TestUpgradeSupersedesDirectoryThatWasReplacedWithoutARecord(t *testing.T) {
 	network, original := supersedeNode3(t)
-	network.nodes[0].core.appendRegistry(Registry{})
+	network.nodes[0].core.leader.appendRegistry(Registry{})
 	network.nodes[2].state.Generation = Generation{}
 	network.runScript("restart 3", "heal all all", "advance 1s")
 	require.Zero(t, network.nodes[1].core.GetGeneration(3))
@@ -107,7 +107,7 @@ func TestTruncatedRecoveryEntrySupersedesNoDirectory(t *testing.T) {
 func TestLeaderRecordsGenerationThatItsLogLacks(t *testing.T) {
 	network, _ := supersedeNode3(t)
 	leader := network.nodes[0].core
-	leader.appendRegistry(Registry{})
+	leader.leader.appendRegistry(Registry{})
 	network.runScript("heal all all", "advance 1s")
 	require.Equal(t, Generation{Index: 2, Term: 1}, network.nodes[1].core.GetGeneration(3))
 }
@@ -115,7 +115,7 @@ func TestLeaderRecordsGenerationThatItsLogLacks(t *testing.T) {
 func TestGenerationOfNonMemberAppendsNoEntry(t *testing.T) {
 	network, _ := supersedeNode3(t)
 	leader := network.nodes[0].core
-	leader.recordGeneration(4, Generation{Index: 2, Term: 1})
+	leader.leader.recordGeneration(4, Generation{Index: 2, Term: 1})
 	require.EqualValues(t, 3, leader.log.getLastIndex())
 }
 
@@ -161,5 +161,5 @@ func TestRestartedNodeCopiesEntriesFromSupersededDirectoryWithoutCountingIt(t *t
 		ProbeResponse: &ProbeResponse{Nonce: restarted.nonce, Last: Position{Index: 3, Term: 1}, Previous: Position{Index: 2, Term: 1}},
 	})
 	require.EqualValues(t, 3, restarted.log.getLastIndex())
-	require.Empty(t, restarted.restart.answered)
+	require.Empty(t, restarted.restart.check.answered)
 }

@@ -46,31 +46,31 @@ func (t *hedgeTimer) addSample(duration time.Duration) {
 }
 
 // advanceHedgeTimers must precede the selection of the followers that the quorum needs.
-func (c *Core) advanceHedgeTimers() {
-	c.advanceHedgeTimer(&c.leader.commitTimer, c.log.commit, c.log.getLastIndex(), c.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
-	c.advanceHedgeTimer(&c.leader.confirmationTimer, c.log.confirmed, c.log.commit, c.getCommitAck(), func(follower *progress) Index { return follower.commitAck })
+func (l *leaderState) advanceHedgeTimers() {
+	l.advanceHedgeTimer(&l.commitTimer, l.log.commit, l.log.getLastIndex(), l.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
+	l.advanceHedgeTimer(&l.confirmationTimer, l.log.confirmed, l.log.commit, l.getCommitAck(), func(follower *progress) Index { return follower.commitAck })
 }
 
 // advanceHedgeTimer takes the last indexes that have completed and begun the phase, and each node's progress in it.
-func (c *Core) advanceHedgeTimer(timer *hedgeTimer, completed, begun, own Index, getProgress func(*progress) Index) {
+func (l *leaderState) advanceHedgeTimer(timer *hedgeTimer, completed, begun, own Index, getProgress func(*progress) Index) {
 	if timer.index != 0 && completed >= timer.index {
 		// A phase that needed the hedge is no sample, because its duration includes the delay.
-		if c.isMajority(own >= timer.index, func(follower *progress) bool { return follower.isNeeded && getProgress(follower) >= timer.index }) {
-			timer.addSample(c.now.Raw.Sub(timer.startTime))
+		if l.isMajority(own >= timer.index, func(follower *progress) bool { return follower.isNeeded && getProgress(follower) >= timer.index }) {
+			timer.addSample(l.now.Raw.Sub(timer.startTime))
 		}
 		timer.index = 0
 	}
 	if timer.index == 0 && begun > completed {
-		timer.index, timer.startTime = begun, c.now.Raw
+		timer.index, timer.startTime = begun, l.now.Raw
 	}
 }
 
 // getHedgeDeadline returns when a commit or a confirmation is overdue, or clock.Never.
-func (c *Core) getHedgeDeadline() clock.Instant {
-	return min(c.leader.commitTimer.getDeadline(), c.leader.confirmationTimer.getDeadline())
+func (l *leaderState) getHedgeDeadline() clock.Instant {
+	return min(l.commitTimer.getDeadline(), l.confirmationTimer.getDeadline())
 }
 
 // isOwnDiskSlow reports whether the quorum should not rely on this leader's sync.
-func (c *Core) isOwnDiskSlow() bool {
-	return c.diskLatency.getLatency(c.now.Raw) > c.leader.commitTimer.getDelay()
+func (l *leaderState) isOwnDiskSlow() bool {
+	return l.diskLatency.getLatency(l.now.Raw) > l.commitTimer.getDelay()
 }

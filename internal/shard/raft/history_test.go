@@ -104,7 +104,7 @@ func TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog(t *testing.T) {
 			isAdmitted, _ := core.AdmitMessage(&test.probe)
 			require.Equal(t, test.epoch > 0, isAdmitted)
 			require.Equal(t, test.epoch, core.GetTerm().GetEpoch())
-			require.Equal(t, test.isSuspended, core.getVoteTime(oldLog) == clock.Never)
+			require.Equal(t, test.isSuspended, core.election.getVoteTime(oldLog) == clock.Never)
 
 			// The sender restarts on an empty directory.
 			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageProbe, From: test.probe.From, To: 1, Probe: &Probe{}})

@@ -5,8 +5,8 @@ import "fmt"
 // The core panics on a violated invariant, in every build: a node that stops costs only time, and one
 // that continues could give a wrong answer. Input from peers is validated instead, and never panics.
 
-func (c *Core) failInvariant(format string, arguments ...any) {
-	panic(fmt.Sprintf("node %d in term %d: %s", c.config.ID, c.state.Term, fmt.Sprintf(format, arguments...)))
+func (n *localNode) failInvariant(format string, arguments ...any) {
+	panic(fmt.Sprintf("node %d in term %d: %s", n.config.ID, n.state.Term, fmt.Sprintf(format, arguments...)))
 }
 
 // checkInvariants runs before the messages and the write of an iteration leave the core.
@@ -27,26 +27,26 @@ func (c *Core) checkInvariants() {
 		c.failInvariant("a candidate has the hard state %+v", c.state)
 	}
 	if c.leader != nil {
-		c.checkLeaderInvariants()
+		c.leader.checkLeaderInvariants()
 	}
 }
 
-func (c *Core) checkLeaderInvariants() {
-	state, last := c.leader, c.log.getLastPosition()
+func (l *leaderState) checkLeaderInvariants() {
+	last := l.log.getLastPosition()
 	switch {
-	case c.state.Vote != c.config.ID || c.state.IsRecovering || c.stableState.Term != c.state.Term:
-		c.failInvariant("a leader has the hard state %+v and the durable term %d", c.state, c.stableState.Term)
-	case c.promise.leader != c.config.ID || c.promise.term != c.state.Term || c.release.own.Term >= c.state.Term:
-		c.failInvariant("a leader has the promise %+v and the release %+v", c.promise, c.release.own)
-	case last.Term != c.state.Term || last.Index < state.firstIndex:
-		c.failInvariant("the log of a leader ends at %+v, and its first index is %d", last, state.firstIndex)
-	case state.confirmedRound > state.round:
-		c.failInvariant("confirmed round %d exceeds the newest round %d", state.confirmedRound, state.round)
+	case l.state.Vote != l.config.ID || l.state.IsRecovering || l.stableState.Term != l.state.Term:
+		l.failInvariant("a leader has the hard state %+v and the durable term %d", l.state, l.stableState.Term)
+	case l.promise.leader != l.config.ID || l.promise.term != l.state.Term || l.release.own.Term >= l.state.Term:
+		l.failInvariant("a leader has the promise %+v and the release %+v", l.promise, l.release.own)
+	case last.Term != l.state.Term || last.Index < l.firstIndex:
+		l.failInvariant("the log of a leader ends at %+v, and its first index is %d", last, l.firstIndex)
+	case l.confirmedRound > l.round:
+		l.failInvariant("confirmed round %d exceeds the newest round %d", l.confirmedRound, l.round)
 	}
-	for _, follower := range state.followers {
-		if follower.match > follower.sent || follower.sent > last.Index || follower.round > state.round {
-			c.failInvariant("follower %d has match %d, sent %d and round %d, with last index %d and round %d",
-				follower.id, follower.match, follower.sent, follower.round, last.Index, state.round)
+	for _, follower := range l.followers {
+		if follower.match > follower.sent || follower.sent > last.Index || follower.round > l.round {
+			l.failInvariant("follower %d has match %d, sent %d and round %d, with last index %d and round %d",
+				follower.id, follower.match, follower.sent, follower.round, last.Index, l.round)
 		}
 	}
 }

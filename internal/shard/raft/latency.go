@@ -95,40 +95,40 @@ type leaderLatency struct {
 }
 
 // timeHeartbeat counts from the time at which the heartbeat was due, which includes a wait for the CPU.
-func (c *Core) timeHeartbeat() {
-	if c.now.Raw < c.leader.heartbeatTime { // A read has requested it. updatePromiseRequest has recorded the others.
-		c.leader.request.recordHeartbeat(0, &c.config.Timing)
+func (l *leaderState) timeHeartbeat() {
+	if l.now.Raw < l.heartbeatTime { // A read has requested it. updatePromiseRequest has recorded the others.
+		l.request.recordHeartbeat(0, &l.config.Timing)
 	}
-	if state := &c.leader.latency; !state.roundTrip.isRunning {
-		state.round, state.sendTime = c.leader.round, c.now.Raw
-		state.roundTrip.startOperation(min(c.leader.heartbeatTime, c.now.Raw))
+	if state := &l.latency; !state.roundTrip.isRunning {
+		state.round, state.sendTime = l.round, l.now.Raw
+		state.roundTrip.startOperation(min(l.heartbeatTime, l.now.Raw))
 	}
 }
 
-func (c *Core) recordConfirmedRound() {
-	if state := &c.leader.latency; state.roundTrip.isRunning && c.leader.confirmedRound >= state.round {
-		state.roundTrip.completeOperation(c.now.Raw)
-		c.leader.request.measured.addSample(c.now.Raw.Sub(state.sendTime))
+func (l *leaderState) recordConfirmedRound() {
+	if state := &l.latency; state.roundTrip.isRunning && l.confirmedRound >= state.round {
+		state.roundTrip.completeOperation(l.now.Raw)
+		l.request.measured.addSample(l.now.Raw.Sub(state.sendTime))
 	}
 }
 
 // getRequestedLatency returns the Latency of an append to follower.
-func (c *Core) getRequestedLatency(follower *progress) time.Duration {
-	if request := c.leader.latency.request; follower.isCounted() && (request.Follower == None || request.Follower == follower.id) {
+func (l *leaderState) getRequestedLatency(follower *progress) time.Duration {
+	if request := l.latency.request; follower.isCounted() && (request.Follower == None || request.Follower == follower.id) {
 		return request.LeaderLatency
 	}
 	return 0
 }
 
 // recordFollowerLatency must precede the update of follower.round.
-func (c *Core) recordFollowerLatency(follower *progress, response *AppendResponse) {
+func (l *leaderState) recordFollowerLatency(follower *progress, response *AppendResponse) {
 	follower.reportedLatency, follower.reportedRoundTrip = response.Latency, response.RoundTrip
 	if response.Round > follower.round {
-		sent, found := c.leader.findSendTime(response.Round)
+		sent, found := l.findSendTime(response.Round)
 		if !found {
-			sent = c.leader.sendTimes[0]
+			sent = l.sendTimes[0]
 		}
-		follower.roundTrip, follower.roundSendTime = c.now.Raw.Sub(sent.Raw), sent.Raw
+		follower.roundTrip, follower.roundSendTime = l.now.Raw.Sub(sent.Raw), sent.Raw
 	}
 }
 
@@ -201,7 +201,7 @@ func (c *Core) advanceLatency() clock.Instant {
 	c.measurePause()
 	c.sendCheckAnswers()
 	if c.leader != nil {
-		c.sendChecks()
+		c.leader.sendChecks()
 	} else if c.config.Timing.IsAdaptive() && c.GetLeader() != None && c.now.Raw.Sub(c.ping.appendTime) >= c.getSilenceTimeout() {
 		c.setLatencyRequested(true)
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestShortStepOfWriteDoesNotHideSlowDisk(t *testing.T) {
 	const slowStepEnd, shortStepEnd = clock.Instant(200 * time.Millisecond), clock.Instant(201 * time.Millisecond)
-	core := &Core{isWriting: true}
+	core := &Core{localNode: localNode{isWriting: true}}
 	core.diskLatency.startOperation(0)
 	core.ReportDiskProgress(clock.Reading{Raw: slowStepEnd})
 	core.ReportDiskProgress(clock.Reading{Raw: shortStepEnd})

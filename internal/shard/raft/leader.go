@@ -9,8 +9,21 @@ import (
 // ErrNotLeader means that the operation needs a leader and was not started.
 var ErrNotLeader = errors.New("this node is not the leader")
 
-// leaderState exists while a node leads its current term.
+// leaderHost is what a leaderState needs of the Core.
+type leaderHost interface {
+	appendEntry(entryType EntryType, data []byte) Index
+	recordPeerClock(follower *progress, response *AppendResponse)
+	sendMessage(message Message)
+}
+
+// leaderState exists while a node leads its current term. It replicates the log, commits it and renews the lease.
+// It cannot change the term or step down.
 type leaderState struct {
+	*localNode
+	host       leaderHost
+	delegation *delegation
+	outbox     *outbox
+
 	followers []*progress
 	// firstIndex is the first entry of the term.
 	firstIndex Index
@@ -65,10 +78,11 @@ func (l *leaderState) findProgress(id NodeID) *progress {
 func (c *Core) becomeLeader(result electionResult) {
 	timing, cause := c.config.Timing, c.GetElectionCause()
 	c.election.cancelCampaign()
-	c.restart = nil
+	c.restart.endCheck()
 	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{
+		localNode: &c.localNode, host: c, delegation: &c.delegation, outbox: &c.outbox,
 		firstIndex:      c.log.getLastIndex() + 1,
 		followsTransfer: cause == CauseTransfer,
 		quorum:          quorumCheck{time: c.now.Raw},
@@ -77,7 +91,7 @@ func (c *Core) becomeLeader(result electionResult) {
 		heartbeatTime:   c.now.Raw.Add(timing.HeartbeatInterval),
 		logClock:        logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
 	}
-	c.updateFollowers()
+	c.leader.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {
 		// From here on the log defines the membership, whatever the configuration says.
 		c.appendEntry(EntryMembership, EncodeMembership(c.log.getMembership()))
@@ -85,10 +99,10 @@ func (c *Core) becomeLeader(result electionResult) {
 		c.appendEntry(EntryEmpty, nil)
 	}
 	if result.isUnverified {
-		c.recordUnverifiedTerm()
+		c.leader.recordUnverifiedTerm()
 	}
 	c.emitEvent(EventElectionWon, None)
-	c.rewindFollowers(result.peerLogs)
+	c.leader.rewindFollowers(result.peerLogs)
 }
 
 // ProposeEntry appends an entry of commands, or an empty entry if data is empty, and returns its
@@ -128,40 +142,40 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
-	c.updatePromiseRequest()
-	isTakeoverStalled := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.getTakeoverTimeout() && state.round >= minUnconfirmedRoundCount
-	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStalled || c.isConfirmationStalled()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
+	c.leader.updatePromiseRequest()
+	isTakeoverStalled := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.leader.getTakeoverTimeout() && state.round >= minUnconfirmedRoundCount
+	if (c.now.Raw >= c.leader.getQuorumDeadline() || isTakeoverStalled || c.leader.isConfirmationStalled()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
-		c.postponeCampaign()
+		c.election.postponeCampaign()
 		return c.now.Raw
 	}
-	c.updateCommit()
+	c.leader.updateCommit()
 	c.advanceLogClock()
 	c.advanceTransfer()
 	if c.leader == nil {
 		return c.now.Raw
 	}
-	deadline := c.replicateLog()
-	c.updateLease()
-	return min(deadline, c.getQuorumDeadline())
+	deadline := c.leader.replicateLog()
+	c.leader.updateLease()
+	return min(deadline, c.leader.getQuorumDeadline())
 }
 
 // recordProgress is called when peer has synced more entries or a chunk of a snapshot, before its match rises.
-func (c *Core) recordProgress(peer NodeID) {
-	if follower := c.leader.findProgress(peer); follower != nil && follower.isCounted() && follower.match < max(c.leader.firstIndex, c.log.commit) {
-		c.leader.progressTime = c.now.Raw
+func (l *leaderState) recordProgress(peer NodeID) {
+	if follower := l.findProgress(peer); follower != nil && follower.isCounted() && follower.match < max(l.firstIndex, l.log.commit) {
+		l.progressTime = l.now.Raw
 	}
 }
 
 // updateCommit commits what a majority has synced, if it ends in an entry of this term.
-func (c *Core) updateCommit() {
-	index := computeQuorumValue(c, c.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
-	index = max(index, c.delegation.routing.serviceCommit)
-	if c.log.confirmed == c.log.commit {
-		c.leader.confirmationStart = c.now.Raw
+func (l *leaderState) updateCommit() {
+	index := computeQuorumValue(l, l.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
+	index = max(index, l.delegation.routing.serviceCommit)
+	if l.log.confirmed == l.log.commit {
+		l.confirmationStart = l.now.Raw
 	}
-	if index >= c.leader.firstIndex {
-		c.log.advanceCommit(index)
+	if index >= l.firstIndex {
+		l.log.advanceCommit(index)
 	}
-	c.updateConfirmed()
+	l.updateConfirmed()
 }

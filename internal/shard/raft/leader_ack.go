@@ -11,17 +11,19 @@ type LeaderAck struct {
 }
 
 // newLeaderAck returns the zero value if the confirmed index makes the acknowledgement unnecessary.
-func (c *Core) newLeaderAck() LeaderAck {
-	if index := c.getCommitAck(); index > c.log.confirmed {
-		return LeaderAck{Index: index, Leader: c.config.ID, Generation: c.GetGeneration(c.config.ID)}
+func (n *localNode) newLeaderAck() LeaderAck {
+	if index := n.getCommitAck(); index > n.log.confirmed {
+		return LeaderAck{Index: index, Leader: n.config.ID, Generation: n.GetGeneration(n.config.ID)}
 	}
 	return LeaderAck{}
 }
 
+func (q *querier) getLeaderAckIndex() Index { return q.leaderAck.Index }
+
 // recordLeaderAck keeps ack up to match, the last index at which this log is known to equal the sender's.
-func (c *Core) recordLeaderAck(ack LeaderAck, match Index) {
-	if ack.Index = min(ack.Index, match); ack.Index > c.query.leaderAck.Index {
-		c.query.leaderAck = ack
+func (q *querier) recordLeaderAck(ack LeaderAck, match Index) {
+	if ack.Index = min(ack.Index, match); ack.Index > q.leaderAck.Index {
+		q.leaderAck = ack
 	}
 }
 

@@ -47,10 +47,12 @@ func (c *Core) GetLeasePromise() time.Duration {
 	return c.leader.lease.promise
 }
 
-// isStateCurrent reports whether this node leads, has applied every write that an earlier
+func (c *Core) isStateCurrent() bool { return c.leader != nil && c.leader.canServe() }
+
+// canServe reports whether this leader has applied every write that an earlier
 // leader acknowledged (L3), and would remember its leadership after a restart (L5).
-func (c *Core) isStateCurrent() bool {
-	return c.leader != nil && (c.log.applied >= c.leader.firstIndex || defect.ReadBeforeApply) && c.isPromiseDurable() && !c.leader.isStateUnconfirmed
+func (l *leaderState) canServe() bool {
+	return (l.log.applied >= l.firstIndex || defect.ReadBeforeApply) && l.isPromiseDurable() && !l.isStateUnconfirmed
 }
 
 // RequestRound schedules a round that has not been sent yet, and returns it. Once it is
@@ -99,9 +101,9 @@ type sendTime struct {
 }
 
 // beginRound numbers the messages that the call in progress sends, and records its clock reading.
-func (c *Core) beginRound() {
-	c.leader.round++
-	c.leader.sendTimes = append(c.leader.sendTimes, sendTime{Reading: c.now, logElapsed: c.leader.logClock.elapsed, promise: c.leader.request.duration})
+func (l *leaderState) beginRound() {
+	l.round++
+	l.sendTimes = append(l.sendTimes, sendTime{Reading: l.now, logElapsed: l.logClock.elapsed, promise: l.request.duration})
 }
 
 func (l *leaderState) findSendTime(round Round) (sendTime, bool) {
@@ -115,39 +117,38 @@ func (l *leaderState) findSendTime(round Round) (sendTime, bool) {
 // updateLease derives the lease from the send time of the newest round that a majority of the
 // current voters has acknowledged (L2). Each of them began its promise after that time, so a
 // late acknowledgement cannot extend the lease.
-func (c *Core) updateLease() {
-	state := c.leader
-	round := computeQuorumValue(c, state.round, func(follower *progress) Round { return follower.round })
-	if round == state.confirmedRound {
+func (l *leaderState) updateLease() {
+	round := computeQuorumValue(l, l.round, func(follower *progress) Round { return follower.round })
+	if round == l.confirmedRound {
 		return
 	}
-	state.confirmedRound = round
-	c.recordConfirmedRound()
-	c.renewLease()
-	start, found := state.findSendTime(round)
+	l.confirmedRound = round
+	l.recordConfirmedRound()
+	l.renewLease()
+	start, found := l.findSendTime(round)
 	if !found {
 		return
 	}
-	c.recordQuorum(start.Raw)
-	if excess := len(state.sendTimes) - int(state.round-round) - retainedRoundCount; excess > retainedRoundCount {
-		state.sendTimes = state.sendTimes[:copy(state.sendTimes, state.sendTimes[excess:])]
+	l.recordQuorum(start.Raw)
+	if excess := len(l.sendTimes) - int(l.round-round) - retainedRoundCount; excess > retainedRoundCount {
+		l.sendTimes = l.sendTimes[:copy(l.sendTimes, l.sendTimes[excess:])]
 	}
 }
 
-func (c *Core) renewLease() {
-	state, round := c.leader, c.computeLeaseRound(minFastIntervalCount)
-	start, found := state.findSendTime(round)
+func (l *leaderState) renewLease() {
+	round := l.computeLeaseRound(minFastIntervalCount)
+	start, found := l.findSendTime(round)
 	if !found {
-		state.lease = lease{}
+		l.lease = lease{}
 		return
 	}
 	if defect.LeaseFromAck {
-		start.Reading = c.now
+		start.Reading = l.now
 	}
-	timing := &c.config.Timing
+	timing := &l.config.Timing
 	duration := timing.scaleToPromise(timing.ComputeEffectiveLease(), start.promise)
-	isGranted := round >= state.firstLeaseRound && !c.clockStop.isActive
-	state.lease = lease{
+	isGranted := round >= l.firstLeaseRound && !l.clockStop.isActive
+	l.lease = lease{
 		isGranted: isGranted, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)},
 		promise: start.promise, clientWindow: timing.computeClientWindow(start.promise),
 	}

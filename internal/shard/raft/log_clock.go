@@ -114,9 +114,9 @@ func (c *Core) computeElapsedLimit(getConfirmed func(*peerClock) time.Duration) 
 		return math.MaxInt64
 	}
 	cutoff := c.now.Raw.Add(-2 * c.config.Timing.getMaxClockInterval())
-	hasRunningMajority := c.isMajority(true, func(follower *progress) bool { return follower.lastResponse > cutoff && !follower.clock.isStopped })
+	hasRunningMajority := c.leader.isMajority(true, func(follower *progress) bool { return follower.lastResponse > cutoff && !follower.clock.isStopped })
 	var maxConfirmed time.Duration
-	limit := computeQuorumValue(c, math.MaxInt64, func(follower *progress) time.Duration {
+	limit := computeQuorumValue(c.leader, math.MaxInt64, func(follower *progress) time.Duration {
 		confirmed := getConfirmed(&follower.clock)
 		if maxConfirmed = max(maxConfirmed, confirmed); follower.clock.isStopped && follower.lastResponse > cutoff && !hasRunningMajority {
 			return math.MaxInt64

@@ -37,13 +37,13 @@ func (c *Core) ChangeMembership(now clock.Reading, next Membership) error {
 	if err := c.validateMembership(next); err != nil {
 		return err
 	}
-	if err := c.checkMembershipReady(next); err != nil {
+	if err := c.leader.checkMembershipReady(next); err != nil {
 		return err
 	}
 	c.recordFormerVoter(next)
 	c.appendEntry(EntryMembership, EncodeMembership(next))
-	c.updateFollowers()
-	c.updateLease()
+	c.leader.updateFollowers()
+	c.leader.updateLease()
 	c.leader.heartbeatTime = now.Raw
 	c.emitEvent(EventMembershipChanged, None)
 	return nil
@@ -83,24 +83,24 @@ func (c *Core) validateMembership(next Membership) error {
 	return nil
 }
 
-func (c *Core) checkMembershipReady(next Membership) error {
-	if required := max(c.leader.firstIndex, c.log.getMembershipIndex()); c.log.confirmed < required && (!defect.MembersChangeAtCommit || c.log.commit < required) {
+func (l *leaderState) checkMembershipReady(next Membership) error {
+	if required := max(l.firstIndex, l.log.getMembershipIndex()); l.log.confirmed < required && (!defect.MembersChangeAtCommit || l.log.commit < required) {
 		return fmt.Errorf("%w: entry %d is not committed", ErrMembershipNotReady, required)
 	}
-	if c.leader.transfer.target != None {
-		return fmt.Errorf("%w: leadership is moving to node %d", ErrMembershipNotReady, c.leader.transfer.target)
+	if l.transfer.target != None {
+		return fmt.Errorf("%w: leadership is moving to node %d", ErrMembershipNotReady, l.transfer.target)
 	}
 	availableCount := 1
-	for _, follower := range c.leader.followers {
+	for _, follower := range l.followers {
 		if !next.IsVoter(follower.id) {
 			continue
 		}
-		if follower.isLearner && c.isUpgradeRequired(follower) {
-			return fmt.Errorf("%w: node %d cannot become a voter: %w", ErrInvalidMembership, follower.id, follower.featureVersion.CheckSupport(c.log.getRegistry().FeatureVersion))
+		if follower.isLearner && l.isUpgradeRequired(follower) {
+			return fmt.Errorf("%w: node %d cannot become a voter: %w", ErrInvalidMembership, follower.id, follower.featureVersion.CheckSupport(l.log.getRegistry().FeatureVersion))
 		}
-		isAvailable := c.isCaughtUp(follower)
-		if follower.isLearner && (!isAvailable || follower.match < c.log.getMembershipIndex()) {
-			return fmt.Errorf("%w: learner %d has not caught up: it has index %d of %d", ErrMembershipNotReady, follower.id, follower.match, c.log.commit)
+		isAvailable := l.isCaughtUp(follower)
+		if follower.isLearner && (!isAvailable || follower.match < l.log.getMembershipIndex()) {
+			return fmt.Errorf("%w: learner %d has not caught up: it has index %d of %d", ErrMembershipNotReady, follower.id, follower.match, l.log.commit)
 		}
 		if isAvailable {
 			availableCount++
@@ -115,17 +115,17 @@ func (c *Core) checkMembershipReady(next Membership) error {
 // updateFollowers matches the leader's progress records to the newest membership. A removed
 // node never receives its own removal: holding it uncommitted, it would refuse to campaign
 // while its longer log kept it from voting.
-func (c *Core) updateFollowers() {
-	state, membership := c.leader, c.log.getMembership()
-	state.followers = slices.DeleteFunc(state.followers, func(follower *progress) bool {
+func (l *leaderState) updateFollowers() {
+	membership := l.log.getMembership()
+	l.followers = slices.DeleteFunc(l.followers, func(follower *progress) bool {
 		_, isMember := membership.FindMember(follower.id)
 		return !isMember
 	})
 	for _, member := range membership {
-		if follower := state.findProgress(member.ID); follower != nil {
+		if follower := l.findProgress(member.ID); follower != nil {
 			follower.isLearner = member.IsLearner
-		} else if member.ID != c.config.ID {
-			state.followers = append(state.followers, new(c.newProgress(member.ID)))
+		} else if member.ID != l.config.ID {
+			l.followers = append(l.followers, new(l.newProgress(member.ID)))
 		}
 	}
 }

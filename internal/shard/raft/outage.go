@@ -47,7 +47,18 @@ type leaderReport struct {
 	time             clock.Instant
 }
 
+// outageHost is what an outageDetector needs of the Core.
+type outageHost interface {
+	GetLeader() NodeID
+	IsLeader() bool
+	sendMessage(message Message)
+}
+
 type outageDetector struct {
+	*localNode
+	host  outageHost
+	query *querier
+
 	Outage
 	// leader sent the last append, in term, at contactTime. A lost connection resets contactTime to beginning.
 	leader      NodeID
@@ -62,29 +73,31 @@ type outageDetector struct {
 	report       leaderReport
 	// isHashUnconfirmed is set by SetHashConfirmed.
 	isHashUnconfirmed bool
-	// isReportingSilence is true from silenceStart, while this node reports a report of silence at each resendTime.
+	// isReportingSilence is true from silenceStart, while this node sends a report of silence at each resendTime.
 	isReportingSilence       bool
 	silenceStart, resendTime clock.Instant
-	// hasMajority is true from majorityStart, while a majority suspects the leader.
+	// hasMajority is true from majorityStart, while a majority hears no leader.
 	hasMajority   bool
 	majorityStart clock.Instant
 }
 
 // GetOutage returns the result of the last AdvanceTimers. A node that is loading hears no leader.
-func (c *Core) GetOutage() Outage {
-	if !c.isLoaded {
-		return Outage{IsLeaderSilent: true, ReportedLeader: c.getReportedLeader()}
+func (c *Core) GetOutage() Outage { return c.outage.getOutage() }
+
+func (d *outageDetector) getOutage() Outage {
+	if !d.isLoaded {
+		return Outage{IsLeaderSilent: true, ReportedLeader: d.getReportedLeader()}
 	}
-	return c.outage.Outage
+	return d.Outage
 }
 
 // ListUnreachable returns, while there is a substitute, the members that take no part in reads, and on a leader its failed followers.
 func (c *Core) ListUnreachable() (unreachable []NodeID) {
 	if c.leader != nil {
-		return c.listFailedFollowers()
+		return c.leader.listFailedFollowers()
 	}
 	for _, member := range c.log.getMembership() {
-		if !c.isReachable(member.ID) {
+		if !c.outage.isReachable(member.ID) {
 			unreachable = append(unreachable, member.ID)
 		}
 	}
@@ -92,199 +105,218 @@ func (c *Core) ListUnreachable() (unreachable []NodeID) {
 }
 
 // listFailedFollowers measures silence up to the last confirmed round, so that a pause of the leader fails nobody.
-func (c *Core) listFailedFollowers() (failed []NodeID) {
-	sendTime, found := c.GetConfirmedSendTime()
-	for _, follower := range c.leader.followers {
-		if found && sendTime.Sub(max(follower.lastResponse, follower.lastProgress)) > failureTimeoutFactor*c.getSilenceTimeout() {
+func (l *leaderState) listFailedFollowers() (failed []NodeID) {
+	sendTime, found := l.getConfirmedSendTime()
+	for _, follower := range l.followers {
+		if found && sendTime.Sub(max(follower.lastResponse, follower.lastProgress)) > failureTimeoutFactor*l.getSilenceTimeout() {
 			failed = append(failed, follower.id)
 		}
 	}
 	return failed
 }
 
-// ReportDisconnected makes this node suspect its leader at once, if that is peer.
+// ReportDisconnected makes this node report its leader as silent at once, if that is peer.
 func (c *Core) ReportDisconnected(peer NodeID) {
-	if peer == c.outage.leader {
-		c.outage.contactTime, c.outage.lateAppendDeadline = beginning, clock.Never
+	c.outage.recordDisconnection(peer)
+	c.deliveries.forgetDelivery(peer)
+}
+
+func (d *outageDetector) recordDisconnection(peer NodeID) {
+	if peer == d.leader {
+		d.contactTime, d.lateAppendDeadline = beginning, clock.Never
 	}
-	c.withdrawLeaderReport(peer)
-	delete(c.contact.deliveries, peer)
+	d.withdrawLeaderReport(peer)
+}
+
+func (d *outageDetector) recordConnection(peer NodeID) {
+	if peer == d.leader {
+		d.lateAppendDeadline = beginning
+	}
+}
+
+// isHeartbeatOverdue is true on a follower whose leader can no longer tell it that it lags. It is false
+// while a majority hears no leader, because nothing is committed then, and those followers answer the reads.
+func (d *outageDetector) isHeartbeatOverdue() bool {
+	silenceStart := d.contactTime
+	if silenceStart == beginning && d.isReportingSilence {
+		silenceStart = d.silenceStart
+	}
+	return !d.hasMajority && silenceStart < d.now.Raw.Add(-maxLag-d.config.Timing.HeartbeatInterval)
 }
 
 // SetHashConfirmed says whether the caller has seen its state agree with a majority's, without which it serves no reads.
-func (c *Core) SetHashConfirmed(isConfirmed bool) { c.outage.isHashUnconfirmed = !isConfirmed }
+func (c *Core) SetHashConfirmed(isConfirmed bool) { c.outage.setHashConfirmed(isConfirmed) }
 
-func (c *Core) withdrawLeaderReport(reporter NodeID) {
-	if c.outage.report.reporter == reporter {
-		c.outage.report = leaderReport{}
+func (d *outageDetector) setHashConfirmed(isConfirmed bool) { d.isHashUnconfirmed = !isConfirmed }
+
+func (d *outageDetector) withdrawLeaderReport(reporter NodeID) {
+	if d.report.reporter == reporter {
+		d.report = leaderReport{}
 	}
 }
 
 // exchangeLeaderReports lets a node that follows no leader learn of one: from its appends while the node is loading,
 // and otherwise from the denials with which the followers answer a report of silence or a probe.
-func (c *Core) exchangeLeaderReports(message *Message) {
+func (d *outageDetector) exchangeLeaderReports(message *Message) {
 	switch {
-	case message.Type == MessageAppend && !c.isLoaded:
-		c.outage.report = leaderReport{message.From, message.From, message.Term, c.now.Raw}
+	case message.Type == MessageAppend && !d.isLoaded:
+		d.report = leaderReport{message.From, message.From, message.Term, d.now.Raw}
 	case message.Type == MessageLeaderHeard && message.Silence.Leader != None:
-		c.outage.report = leaderReport{message.From, message.Silence.Leader, message.Silence.LeaderTerm, c.now.Raw}
+		d.report = leaderReport{message.From, message.Silence.Leader, message.Silence.LeaderTerm, d.now.Raw}
 	case message.Type == MessageLeaderSilent:
-		c.withdrawLeaderReport(message.From)
-	case message.Type == MessageProbe && c.canAnswerQueries() && !c.outage.IsLeaderSilent && c.leader == nil && c.GetLeader() != None:
-		c.sendLeaderState(message.From, silenceAnswer)
+		d.withdrawLeaderReport(message.From)
+	case message.Type == MessageProbe && d.query.canAnswerQueries() && !d.IsLeaderSilent && !d.host.IsLeader() && d.host.GetLeader() != None:
+		d.sendLeaderState(message.From, silenceAnswer)
 	}
 }
 
-func (c *Core) getReportedLeader() NodeID {
-	report, lifetime := c.outage.report, max(c.getSilenceTimeout(), c.scaleTimeout(contactWindowDivisor))
-	if report.leader == c.config.ID || report.term <= c.release.newest.Term || c.now.Raw.Sub(report.time) > lifetime {
+func (d *outageDetector) getReportedLeader() NodeID {
+	report, lifetime := d.report, max(d.getSilenceTimeout(), d.scaleTimeout(contactWindowDivisor))
+	if report.leader == d.config.ID || report.term <= d.release.newest.Term || d.now.Raw.Sub(report.time) > lifetime {
 		return None
 	}
 	return report.leader
 }
 
-func (c *Core) canServeReads() bool {
-	return c.CanQuery() && !c.outage.isHashUnconfirmed && !c.outage.IsIsolated
+func (d *outageDetector) canServeReads() bool {
+	return d.query.canQuery() && !d.isHashUnconfirmed && !d.IsIsolated
 }
 
-func (c *Core) getSilenceTimeout() time.Duration {
-	return max(silentHeartbeatCount*c.config.Timing.HeartbeatInterval, minSilenceTimeout)
+func (n *localNode) getSilenceTimeout() time.Duration {
+	return max(silentHeartbeatCount*n.config.Timing.HeartbeatInterval, minSilenceTimeout)
 }
 
-func (c *Core) isReachable(id NodeID) bool {
-	if id == c.config.ID {
-		return c.canServeReads()
+func (d *outageDetector) isReachable(id NodeID) bool {
+	if id == d.config.ID {
+		return d.canServeReads()
 	}
-	return id != c.outage.leader && c.peers.hasSignal(id, signalServesReads, c.outage.signalCutoff)
+	return id != d.leader && d.peers.hasSignal(id, signalServesReads, d.signalCutoff)
 }
 
-func (c *Core) recordLeaderContact(leader NodeID) {
-	state := &c.outage
-	if state.term != c.state.Term {
-		c.peers.clearSignal(signalHearsNoLeader)
-	} else if c.now.Raw < state.lateAppendDeadline {
+func (d *outageDetector) recordLeaderContact(leader NodeID) {
+	if d.term != d.state.Term {
+		d.peers.clearSignal(signalHearsNoLeader)
+	} else if d.now.Raw < d.lateAppendDeadline {
 		return
 	}
-	state.leader, state.term, state.contactTime, state.lateAppendDeadline = leader, c.state.Term, c.now.Raw, beginning
+	d.leader, d.term, d.contactTime, d.lateAppendDeadline = leader, d.state.Term, d.now.Raw, beginning
 }
 
 // handleLeaderState handles a MessageLeaderSilent or a MessageLeaderHeard.
-func (c *Core) handleLeaderState(message *Message) {
-	state := &c.outage
+func (d *outageDetector) handleLeaderState(message *Message) {
 	isRequest := message.Type == MessageLeaderSilent && message.Silence.Kind == silenceRequest
 	// Unlike the repetition of a report of silence, an answer needs no running clock.
-	if (isRequest || message.Type == MessageLeaderSilent && !state.isReportingSilence) && c.canAnswerQueries() {
-		c.sendLeaderState(message.From, silenceAnswer)
+	if (isRequest || message.Type == MessageLeaderSilent && !d.isReportingSilence) && d.query.canAnswerQueries() {
+		d.sendLeaderState(message.From, silenceAnswer)
 	}
 	// A peer that has missed an election still counts for reads.
-	if message.Term < state.term && (message.Silence.Kind != silenceAnswer || !state.isReportingSilence) {
+	if message.Term < d.term && (message.Silence.Kind != silenceAnswer || !d.isReportingSilence) {
 		return
 	}
 	// A request proves only one direction of the link, so it counts only until an answer is due.
-	if !isRequest || !state.isReportingSilence || c.now.Raw.Sub(state.silenceStart) < c.getSilenceTimeout() {
-		c.setSignal(message.From, signalAnswersQueries, true)
+	if !isRequest || !d.isReportingSilence || d.now.Raw.Sub(d.silenceStart) < d.getSilenceTimeout() {
+		d.setSignal(message.From, signalAnswersQueries, true)
 	}
-	c.setSignal(message.From, signalHearsNoLeader, message.Type == MessageLeaderSilent)
-	c.setSignal(message.From, signalServesReads, !message.Silence.CannotServeReads)
+	d.setSignal(message.From, signalHearsNoLeader, message.Type == MessageLeaderSilent)
+	d.setSignal(message.From, signalServesReads, !message.Silence.CannotServeReads)
 }
 
 // advanceOutage updates the Outage, and returns when it next has to.
-func (c *Core) advanceOutage() clock.Instant {
-	state, timeout := &c.outage, c.getSilenceTimeout()
-	since := c.now.Raw.Add(-timeout)
-	state.signalCutoff = since
+func (d *outageDetector) advanceOutage() clock.Instant {
+	timeout := d.getSilenceTimeout()
+	since := d.now.Raw.Add(-timeout)
+	d.signalCutoff = since
 	// ReportDisconnected has no reading of the clock.
-	state.lateAppendDeadline = min(state.lateAppendDeadline, c.now.Raw.Add(lateAppendDelay))
-	if c.leader != nil {
+	d.lateAppendDeadline = min(d.lateAppendDeadline, d.now.Raw.Add(lateAppendDelay))
+	if d.host.IsLeader() {
 		// A leader runs at least once a heartbeat interval. Silence that its own lag explains is no isolation.
-		lag := max(0, c.now.Raw.Sub(state.checkTime)-c.config.Timing.HeartbeatInterval)
-		state.checkTime = c.now.Raw
-		isIsolated := state.term == c.state.Term && !c.hasQuorumSignal(signalResponded, since.Add(-roundTripIterationCount*min(lag, timeout)))
+		lag := max(0, d.now.Raw.Sub(d.checkTime)-d.config.Timing.HeartbeatInterval)
+		d.checkTime = d.now.Raw
+		isIsolated := d.term == d.state.Term && !d.hasQuorumSignal(signalResponded, since.Add(-roundTripIterationCount*min(lag, timeout)))
 		if !isIsolated {
-			c.recordLeaderContact(c.config.ID)
+			d.recordLeaderContact(d.config.ID)
 		}
-		state.Outage, state.hasMajority = Outage{IsLeaderSilent: isIsolated, IsIsolated: isIsolated}, false
-		return c.reportSilence(isIsolated)
+		d.Outage, d.hasMajority = Outage{IsLeaderSilent: isIsolated, IsIsolated: isIsolated}, false
+		return d.reportSilence(isIsolated)
 	}
-	// A leader that hears nobody suspects itself, because its appends may still arrive.
-	isSilent := state.leader == None || state.contactTime <= since || c.peers.hasSignal(state.leader, signalHearsNoLeader, since)
-	deadline := c.reportSilence(isSilent)
-	state.IsIsolated = state.isReportingSilence && c.now.Raw.Sub(state.silenceStart) >= timeout/2 && !c.hasQuorumSignal(signalAnswersQueries, since)
-	deadline = min(deadline, c.chooseSubstitute())
-	state.IsLeaderSilent, state.ReportedLeader = isSilent || state.hasMajority, None
-	if isSilent && !state.hasMajority {
-		state.ReportedLeader = c.getReportedLeader()
+	// A leader that hears nobody reports itself as silent, because its appends may still arrive.
+	isSilent := d.leader == None || d.contactTime <= since || d.peers.hasSignal(d.leader, signalHearsNoLeader, since)
+	deadline := d.reportSilence(isSilent)
+	d.IsIsolated = d.isReportingSilence && d.now.Raw.Sub(d.silenceStart) >= timeout/2 && !d.hasQuorumSignal(signalAnswersQueries, since)
+	deadline = min(deadline, d.chooseSubstitute())
+	d.IsLeaderSilent, d.ReportedLeader = isSilent || d.hasMajority, None
+	if isSilent && !d.hasMajority {
+		d.ReportedLeader = d.getReportedLeader()
 	}
 	if !isSilent {
-		deadline = min(deadline, state.contactTime.Add(timeout))
+		deadline = min(deadline, d.contactTime.Add(timeout))
 	}
 	return deadline
 }
 
 // reportSilence repeats a report of silence to all members, and withdraws it once. Only a node whose
 // answers to queries count reports one.
-func (c *Core) reportSilence(isSilent bool) clock.Instant {
-	state := &c.outage
-	wasReporting := state.isReportingSilence
-	if state.isReportingSilence = isSilent && c.canAnswerQueries(); !state.isReportingSilence {
+func (d *outageDetector) reportSilence(isSilent bool) clock.Instant {
+	wasReporting := d.isReportingSilence
+	if d.isReportingSilence = isSilent && d.query.canAnswerQueries(); !d.isReportingSilence {
 		if wasReporting {
-			state.IsIsolated = false
-			c.broadcastLeaderState()
+			d.IsIsolated = false
+			d.broadcastLeaderState()
 		}
 		return clock.Never
 	}
 	if !wasReporting {
-		state.silenceStart, state.resendTime = c.now.Raw, c.now.Raw
+		d.silenceStart, d.resendTime = d.now.Raw, d.now.Raw
 	}
-	if c.now.Raw >= state.resendTime {
-		state.resendTime = c.now.Raw.Add(c.getSilenceTimeout() / silenceResendDivisor)
-		c.broadcastLeaderState()
+	if d.now.Raw >= d.resendTime {
+		d.resendTime = d.now.Raw.Add(d.getSilenceTimeout() / silenceResendDivisor)
+		d.broadcastLeaderState()
 	}
-	return state.resendTime
+	return d.resendTime
 }
 
-func (c *Core) broadcastLeaderState() {
-	for _, member := range c.log.getMembership() {
-		if member.ID != c.config.ID {
-			c.sendLeaderState(member.ID, silenceRequest)
+func (d *outageDetector) broadcastLeaderState() {
+	for _, member := range d.log.getMembership() {
+		if member.ID != d.config.ID {
+			d.sendLeaderState(member.ID, silenceRequest)
 		}
 	}
 }
 
 // sendLeaderState sends a report of silence, or a denial that names the leader.
-func (c *Core) sendLeaderState(peer NodeID, kind SilenceReportKind) {
-	message := Message{Type: MessageLeaderSilent, To: peer, Silence: &SilenceReport{Kind: kind, CannotServeReads: !c.canServeReads()}}
-	if !c.outage.isReportingSilence {
-		message.Type, message.Silence.Leader, message.Silence.LeaderTerm = MessageLeaderHeard, c.GetLeader(), c.state.Term
+func (d *outageDetector) sendLeaderState(peer NodeID, kind SilenceReportKind) {
+	message := Message{Type: MessageLeaderSilent, To: peer, Silence: &SilenceReport{Kind: kind, CannotServeReads: !d.canServeReads()}}
+	if !d.isReportingSilence {
+		message.Type, message.Silence.Leader, message.Silence.LeaderTerm = MessageLeaderHeard, d.host.GetLeader(), d.state.Term
 	}
-	c.sendMessage(message)
+	d.host.sendMessage(message)
 }
 
 // chooseSubstitute returns the end of substituteDelay if it waits for that, and otherwise clock.Never.
-func (c *Core) chooseSubstitute() clock.Instant {
-	state, membership := &c.outage, c.log.getMembership()
-	reportCount := c.countSignals(signalHearsNoLeader, state.signalCutoff)
-	if state.isReportingSilence {
-		reportCount += c.countOwnVote()
+func (d *outageDetector) chooseSubstitute() clock.Instant {
+	membership := d.log.getMembership()
+	reportCount := d.countSignals(signalHearsNoLeader, d.signalCutoff)
+	if d.isReportingSilence {
+		reportCount += d.countOwnVote()
 	}
-	if !state.hasMajority {
-		state.majorityStart = c.now.Raw
+	if !d.hasMajority {
+		d.majorityStart = d.now.Raw
 	}
-	if state.Substitute, state.hasMajority = None, reportCount >= membership.CountQuorum(); !state.hasMajority {
+	if d.Substitute, d.hasMajority = None, reportCount >= membership.CountQuorum(); !d.hasMajority {
 		return clock.Never
 	}
-	best, delayEnd := None, state.majorityStart.Add(substituteDelay)
+	best, delayEnd := None, d.majorityStart.Add(substituteDelay)
 	for _, member := range membership {
 		switch {
-		case member.IsLearner || member.ID == state.leader:
-		case !c.isReachable(member.ID):
-			if c.now.Raw < delayEnd {
+		case member.IsLearner || member.ID == d.leader:
+		case !d.isReachable(member.ID):
+			if d.now.Raw < delayEnd {
 				return delayEnd
 			}
-		case best == None || c.computePriority(member.ID) < c.computePriority(best):
+		case best == None || d.computePriority(member.ID) < d.computePriority(best):
 			best = member.ID
 		}
 	}
-	state.Substitute = best
+	d.Substitute = best
 	return clock.Never
 }

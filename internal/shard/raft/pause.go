@@ -42,7 +42,7 @@ func (c *Core) measurePause() {
 		meter.dueTime = c.leader.heartbeatTime
 	case c.isLatencyRequested():
 		meter.dueTime = now.Add(pingInterval)
-	case c.canAnswerQueries():
+	case c.query.canAnswerQueries():
 		meter.dueTime = now.Add(c.getSilenceTimeout())
 	default:
 		meter.dueTime = 0

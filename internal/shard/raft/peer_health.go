@@ -54,25 +54,25 @@ func (t peerTable) findPeer(id NodeID) *peerHealth {
 }
 
 // ensurePeer returns the row of id. If the table is full, a new row replaces the non-member that has been silent for the longest.
-func (c *Core) ensurePeer(id NodeID) *peerHealth {
-	if peer := c.peers.findPeer(id); peer != nil {
+func (n *localNode) ensurePeer(id NodeID) *peerHealth {
+	if peer := n.peers.findPeer(id); peer != nil {
 		return peer
 	}
-	if len(c.peers) == 2*MaxMemberCount {
+	if len(n.peers) == 2*MaxMemberCount {
 		getLastUse := func(peer *peerHealth) clock.Instant {
-			if _, isMember := c.log.getMembership().FindMember(peer.id); isMember {
+			if _, isMember := n.log.getMembership().FindMember(peer.id); isMember {
 				return clock.Never
 			}
 			return slices.Max(peer.times[:])
 		}
-		slices.SortFunc(c.peers, func(a, b *peerHealth) int { return cmp.Compare(getLastUse(b), getLastUse(a)) })
-		c.peers = c.peers[:len(c.peers)-1]
+		slices.SortFunc(n.peers, func(a, b *peerHealth) int { return cmp.Compare(getLastUse(b), getLastUse(a)) })
+		n.peers = n.peers[:len(n.peers)-1]
 	}
 	peer := &peerHealth{id: id}
 	for signal := range peer.times {
 		peer.times[signal] = beginning
 	}
-	c.peers = append(c.peers, peer)
+	n.peers = append(n.peers, peer)
 	return peer
 }
 
@@ -98,17 +98,17 @@ func (t peerTable) listHeardPeers(since clock.Instant) (ids []NodeID) {
 }
 
 // setSignal records that the peer id shows signal now, or that it no longer does.
-func (c *Core) setSignal(id NodeID, signal peerSignal, isShown bool) {
-	peer := c.ensurePeer(id)
+func (n *localNode) setSignal(id NodeID, signal peerSignal, isShown bool) {
+	peer := n.ensurePeer(id)
 	if peer.times[signal] = beginning; isShown {
-		peer.times[signal] = c.now.Raw
+		peer.times[signal] = n.now.Raw
 	}
 }
 
 // countSignals returns the number of other voters that have shown signal at or after since.
-func (c *Core) countSignals(signal peerSignal, since clock.Instant) (voterCount int) {
-	for index := range c.peers {
-		if peer := c.peers[index]; peer.hasSignal(signal, since) && c.log.getMembership().IsVoter(peer.id) {
+func (n *localNode) countSignals(signal peerSignal, since clock.Instant) (voterCount int) {
+	for index := range n.peers {
+		if peer := n.peers[index]; peer.hasSignal(signal, since) && n.log.getMembership().IsVoter(peer.id) {
 			voterCount++
 		}
 	}
@@ -116,8 +116,8 @@ func (c *Core) countSignals(signal peerSignal, since clock.Instant) (voterCount 
 }
 
 // hasQuorumSignal reports whether those voters and this node are a majority.
-func (c *Core) hasQuorumSignal(signal peerSignal, since clock.Instant) bool {
-	return c.countOwnVote()+c.countSignals(signal, since) >= c.log.getMembership().CountQuorum()
+func (n *localNode) hasQuorumSignal(signal peerSignal, since clock.Instant) bool {
+	return n.countOwnVote()+n.countSignals(signal, since) >= n.log.getMembership().CountQuorum()
 }
 
 // followerHealth is what only a leader measures of a peer, within one term. VoterView and PeerStatus present it.
@@ -135,11 +135,11 @@ type followerHealth struct {
 	loopDelay                          loopDelay
 }
 
-func (c *Core) resetFollowerHealth(id NodeID) *followerHealth {
-	peer := c.ensurePeer(id)
+func (n *localNode) resetFollowerHealth(id NodeID) *followerHealth {
+	peer := n.ensurePeer(id)
 	peer.follower = followerHealth{
-		lastResponse: beginning, lastSync: beginning, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
-		syncProbe: syncProbe{startTime: c.now.Raw}, loopDelay: loopDelay{checkTime: c.now.Raw},
+		lastResponse: beginning, lastSync: beginning, lag: lagProbe{index: n.log.commit, startTime: n.now.Raw, syncedTime: beginning},
+		syncProbe: syncProbe{startTime: n.now.Raw}, loopDelay: loopDelay{checkTime: n.now.Raw},
 	}
 	return &peer.follower
 }

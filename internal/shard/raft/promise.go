@@ -21,7 +21,7 @@ type promise struct {
 	round   Round
 }
 
-func (c *Core) isPromised() bool { return c.now.Raw < c.promise.until }
+func (n *localNode) isPromised() bool { return n.now.Raw < n.promise.until }
 
 // renewPromise promises the sender of an append of the current term. The leader of a later
 // term exists only after the lease of an earlier one has ended, so it replaces that promise.
@@ -51,14 +51,14 @@ func (c *Core) isNewestAppend(payload *Append) bool {
 }
 
 // isPromiseDurable reports whether a restart would assume the promise of the current term (L5).
-func (c *Core) isPromiseDurable() bool {
-	return c.state.Promise.Term == c.state.Term && c.stableState.Promise == c.state.Promise
+func (n *localNode) isPromiseDurable() bool {
+	return n.state.Promise.Term == n.state.Term && n.stableState.Promise == n.state.Promise
 }
 
 // assumePromise takes on a promise that an earlier process of this node may have renewed just
 // before it ended (L5).
-func (c *Core) assumePromise(record PromiseRecord) {
-	if record.Term > max(c.promise.term, c.release.newest.Term) && !defect.PromiseForgotten {
-		c.promise = promise{leader: record.Leader, term: record.Term, until: c.restart.processStart.Add(record.Duration)}
+func (n *localNode) assumePromise(record PromiseRecord, processStart clock.Instant) {
+	if record.Term > max(n.promise.term, n.release.newest.Term) && !defect.PromiseForgotten {
+		n.promise = promise{leader: record.Leader, term: record.Term, until: processStart.Add(record.Duration)}
 	}
 }

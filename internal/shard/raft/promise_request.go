@@ -72,32 +72,32 @@ func (r *promiseRequest) updateDuration(now clock.Instant, timing *Timing, isSup
 
 // updatePromiseRequest must precede the appends of a round. A follower replaces its promise by a shorter one, and
 // acknowledgements are cumulative. So a shorter request first lowers the promise of every earlier round, and the lease.
-func (c *Core) updatePromiseRequest() {
-	state, timing := c.leader, &c.config.Timing
-	if c.now.Raw >= state.heartbeatTime {
-		state.request.recordHeartbeat(c.now.Raw.Sub(state.heartbeatTime), timing)
+func (l *leaderState) updatePromiseRequest() {
+	timing := &l.config.Timing
+	if l.now.Raw >= l.heartbeatTime {
+		l.request.recordHeartbeat(l.now.Raw.Sub(l.heartbeatTime), timing)
 	}
-	isSupported := timing.IsAdaptive() && c.GetFeatureVersion() >= FeatureVersionAdaptivePromise
-	if state.request.updateDuration(c.now.Raw, timing, isSupported) && !defect.RoundKeepsOwnPromise {
-		for index := range state.sendTimes {
-			state.sendTimes[index].promise = min(state.sendTimes[index].promise, state.request.duration)
+	isSupported := timing.IsAdaptive() && l.GetFeatureVersion() >= FeatureVersionAdaptivePromise
+	if l.request.updateDuration(l.now.Raw, timing, isSupported) && !defect.RoundKeepsOwnPromise {
+		for index := range l.sendTimes {
+			l.sendTimes[index].promise = min(l.sendTimes[index].promise, l.request.duration)
 		}
-		c.renewLease()
+		l.renewLease()
 	}
-	c.promise.request = state.request.duration
+	l.promise.request = l.request.duration
 }
 
 // GetCurrentTimeout returns the election timeout that the timers of elections use: the duration of the last promise.
 // It grows while no leader is elected, because the round trips may have grown. No safety rule depends on it.
-func (c *Core) GetCurrentTimeout() time.Duration {
-	timeout := c.promise.request
-	if !c.isPromised() {
-		timeout = max(timeout, leaderlessGrowthFactor*c.now.Raw.Sub(c.promise.until))
+func (n *localNode) GetCurrentTimeout() time.Duration {
+	timeout := n.promise.request
+	if !n.isPromised() {
+		timeout = max(timeout, leaderlessGrowthFactor*n.now.Raw.Sub(n.promise.until))
 	}
-	return c.config.Timing.clampTimeout(timeout)
+	return n.config.Timing.clampTimeout(timeout)
 }
 
 // scaleCurrentTimeout returns GetCurrentTimeout divided by divisor.
-func (c *Core) scaleCurrentTimeout(divisor int) time.Duration {
-	return c.GetCurrentTimeout() / time.Duration(divisor)
+func (n *localNode) scaleCurrentTimeout(divisor int) time.Duration {
+	return n.GetCurrentTimeout() / time.Duration(divisor)
 }

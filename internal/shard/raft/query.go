@@ -16,8 +16,24 @@ import (
 // QueryNumber numbers the queries of one process, from 1.
 type QueryNumber uint64
 
-// queryState holds the newest query. Concurrent reads share one, and the next starts when it is bounded.
-type queryState struct {
+// querierHost is what a querier needs of the Core.
+type querierHost interface {
+	IsLeader() bool
+	adoptTerm(term Term)
+	hasCaughtUpWithLeader() bool
+	mergeEntries(peer NodeID, entries []Entry)
+	withdrawCandidacy()
+}
+
+// querier holds the newest query. Concurrent reads share one, and the next starts when it is bounded.
+type querier struct {
+	*localNode
+	host       querierHost
+	deliveries *deliveryLimiter
+	outbox     *outbox
+
+	reports []peerReport
+
 	sent, bounded, answered, requested QueryNumber
 	// answers holds the first answer of each voter to query sent. Later ones could rise forever.
 	answers []queryAnswer
@@ -47,172 +63,174 @@ type sender struct {
 	generation Generation
 }
 
-func (c *Core) isCountedIn(membership Membership, from sender) bool {
-	return (membership.IsVoter(from.id) || defect.LearnerAnswerCounts) && !c.isSuperseded(from.id, from.generation)
+func (q *querier) isCountedIn(membership Membership, from sender) bool {
+	return (membership.IsVoter(from.id) || defect.LearnerAnswerCounts) && !q.isSuperseded(from.id, from.generation)
 }
 
 // CanQuery reports whether this node's answers count, and it needs no snapshot or sync to reach the commits of its peers.
-func (c *Core) CanQuery() bool {
-	return c.canAnswerQueries() && c.log.commit >= c.query.compactedIndex && (c.log.commit >= c.query.refusedIndex || c.hasLogSpace())
+func (c *Core) CanQuery() bool { return c.query.canQuery() }
+
+func (q *querier) canQuery() bool {
+	return q.canAnswerQueries() && q.log.commit >= q.compactedIndex && (q.log.commit >= q.refusedIndex || q.hasLogSpace())
 }
 
 // canAnswerQueries reports whether this node has forgotten no commit, and all members confirm their commits.
-func (c *Core) canAnswerQueries() bool {
-	return !c.isAbstaining() && c.log.registries.getValueAt(c.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
+func (q *querier) canAnswerQueries() bool {
+	return !q.isAbstaining() && q.log.registries.getValueAt(q.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
 }
 
 // RequestQuery schedules a query that has not been sent yet, and returns its number.
-func (c *Core) RequestQuery(now clock.Reading) QueryNumber {
-	state := &c.query
-	state.requested, state.deadline = state.sent+1, now.Raw.Add(c.config.RequestTimeout)
-	return state.requested
+func (c *Core) RequestQuery(now clock.Reading) QueryNumber { return c.query.requestQuery(now) }
+
+func (q *querier) requestQuery(now clock.Reading) QueryNumber {
+	q.requested, q.deadline = q.sent+1, now.Raw.Add(q.config.RequestTimeout)
+	return q.requested
 }
 
 // GetAnsweredQuery returns the newest query whose reads may be answered from the applied state.
-func (c *Core) GetAnsweredQuery() QueryNumber {
-	state := &c.query
-	if state.answered < state.sent && c.hasMajorityUpTo(c.log.applied) {
-		state.answered, state.bounded = state.sent, state.sent
+func (c *Core) GetAnsweredQuery() QueryNumber { return c.query.getAnswered() }
+
+func (q *querier) getAnswered() QueryNumber {
+	if q.answered < q.sent && q.hasMajorityUpTo(q.log.applied) {
+		q.answered, q.bounded = q.sent, q.sent
 	}
-	return state.answered
+	return q.answered
 }
 
 // GetBoundedQuery returns the newest query before which no node had applied an entry after this node's commit index.
-func (c *Core) GetBoundedQuery() QueryNumber {
-	state := &c.query
-	if c.GetAnsweredQuery(); state.bounded < state.sent && c.hasMajorityUpTo(c.log.commit) {
-		state.bounded = state.sent
+func (c *Core) GetBoundedQuery() QueryNumber { return c.query.getBounded() }
+
+func (q *querier) getBounded() QueryNumber {
+	if q.getAnswered(); q.bounded < q.sent && q.hasMajorityUpTo(q.log.commit) {
+		q.bounded = q.sent
 	}
-	return state.bounded
+	return q.bounded
 }
 
 // hasMajorityUpTo reports whether a majority of the voters at limit has answered with commits up to limit.
-func (c *Core) hasMajorityUpTo(limit Index) bool {
-	if !c.CanQuery() {
+func (q *querier) hasMajorityUpTo(limit Index) bool {
+	if !q.canQuery() {
 		return false
 	}
-	membership, count := c.log.memberships.getValueAt(limit), 0
+	membership, count := q.log.memberships.getValueAt(limit), 0
 	if defect.QueryUsesOldMembers {
-		membership = c.log.memberships[0].value
+		membership = q.log.memberships[0].value
 	}
-	for _, answer := range c.query.answers {
-		isCovered := answer.commit.Index <= limit && !c.log.contradictsCommit(answer.commit)
-		if (isCovered || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
+	for _, answer := range q.answers {
+		isCovered := answer.commit.Index <= limit && !q.log.contradictsCommit(answer.commit)
+		if (isCovered || defect.QueryIgnoresCommits) && q.isCountedIn(membership, answer.sender) {
 			count++
 		}
 	}
 	return count >= membership.CountQuorum()
 }
 
-func (c *Core) isQueryInProgress() bool {
-	return c.query.answered < c.query.sent && c.now.Raw < c.query.deadline
+func (q *querier) isQueryInProgress() bool {
+	return q.answered < q.sent && q.now.Raw < q.deadline
 }
 
 // isAbstaining reports whether this node may have acknowledged a commit that it has forgotten.
-func (c *Core) isAbstaining() bool {
-	if defect.RecoveringNodeAnswers && c.state.IsRecovering {
+func (q *querier) isAbstaining() bool {
+	if defect.RecoveringNodeAnswers && q.state.IsRecovering {
 		return false
 	}
-	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.hasConflict() || c.isSuspended() || c.directory.successor != (Generation{}) {
+	if !q.isLoaded || q.isRemoved || q.state.IsRecovering || q.IsLogObsolete() || q.hasConflict() || q.isSuspended() || q.directory.successor != (Generation{}) {
 		return true
 	}
-	return (!c.query.hasCommitFloor || c.log.commit < c.query.commitFloor) && !defect.RestartedNodeAnswers
+	return (!q.hasCommitFloor || q.log.commit < q.commitFloor) && !defect.RestartedNodeAnswers
 }
 
-func (c *Core) updateCommitFloor() {
-	state := &c.query
+func (q *querier) updateCommitFloor() {
 	switch {
-	case c.state.IsRecovering || c.state.IsRollbackSuspected || c.IsLogObsolete() || c.log.getLastPosition().IsBefore(c.state.KnownCommit):
-		state.hasCommitFloor = false
-	case state.hasCommitFloor:
-		state.commitFloor = min(state.commitFloor, c.log.getLastIndex())
-	case c.hasCaughtUpWithLeader():
-		state.commitFloor, state.hasCommitFloor = c.log.getLastIndex(), true
+	case q.state.IsRecovering || q.state.IsRollbackSuspected || q.IsLogObsolete() || q.log.getLastPosition().IsBefore(q.state.KnownCommit):
+		q.hasCommitFloor = false
+	case q.hasCommitFloor:
+		q.commitFloor = min(q.commitFloor, q.log.getLastIndex())
+	case q.host.hasCaughtUpWithLeader():
+		q.commitFloor, q.hasCommitFloor = q.log.getLastIndex(), true
 	}
 }
 
 // advanceQuery starts or repeats a query, and returns when it next has to.
-func (c *Core) advanceQuery() clock.Instant {
-	state := &c.query
-	c.updateCommitFloor()
-	c.advanceRelay()
-	if c.now.Raw >= state.deadline || !c.CanQuery() {
+func (q *querier) advanceQuery() clock.Instant {
+	q.updateCommitFloor()
+	q.advanceRelay()
+	if q.now.Raw >= q.deadline || !q.canQuery() {
 		return clock.Never
 	}
-	if c.GetBoundedQuery() == state.sent && state.requested > state.sent {
-		if state.answered < state.sent {
+	if q.getBounded() == q.sent && q.requested > q.sent {
+		if q.answered < q.sent {
 			// A stream of bounded queries must not starve the confirmation.
-			c.exchangeCommits()
+			q.exchangeCommits()
 		}
-		state.sent, state.answers, state.resendTime = state.requested, state.answers[:0], beginning
+		q.sent, q.answers, q.resendTime = q.requested, q.answers[:0], beginning
 	}
-	if state.answered == state.sent {
+	if q.answered == q.sent {
 		return clock.Never
 	}
-	if c.now.Raw >= state.resendTime {
-		state.resendTime = c.now.Raw.Add(c.getResendInterval())
-		for i := range c.reports {
-			c.reports[i].hasAnswered, c.reports[i].exchangedCommitSum = false, 0
+	if q.now.Raw >= q.resendTime {
+		q.resendTime = q.now.Raw.Add(q.getResendInterval())
+		for i := range q.reports {
+			q.reports[i].hasAnswered, q.reports[i].exchangedCommitSum = false, 0
 		}
-		if !c.isAbstaining() {
-			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.getPosition(c.log.commit)})
+		if !q.isAbstaining() {
+			q.recordAnswer(queryAnswer{sender{q.config.ID, q.state.Generation}, q.log.getPosition(q.log.commit)})
 		}
-		for _, member := range c.log.memberships.getValueAt(c.log.commit) {
-			if member.ID != c.config.ID && !member.IsLearner {
-				c.sendQuery(member.ID, c.log.commit)
+		for _, member := range q.log.memberships.getValueAt(q.log.commit) {
+			if member.ID != q.config.ID && !member.IsLearner {
+				q.sendQuery(member.ID, q.log.commit)
 			}
 		}
 	}
-	c.exchangeCommits()
-	return state.resendTime
+	q.exchangeCommits()
+	return q.resendTime
 }
 
 // exchangeCommits brings this node and each peer that has answered to one commit index, which another
 // peer's answer may have raised since. An exchange is repeated only after progress.
-func (c *Core) exchangeCommits() {
-	for i := range c.reports {
-		report := &c.reports[i]
-		isNeeded := report.hasAnswered && report.commit != c.log.commit && c.log.confirmed < max(c.log.commit, report.commit)
-		if sum := c.log.commit + report.commit; isNeeded && sum > report.exchangedCommitSum {
+func (q *querier) exchangeCommits() {
+	for i := range q.reports {
+		report := &q.reports[i]
+		isNeeded := report.hasAnswered && report.commit != q.log.commit && q.log.confirmed < max(q.log.commit, report.commit)
+		if sum := q.log.commit + report.commit; isNeeded && sum > report.exchangedCommitSum {
 			report.exchangedCommitSum = sum
-			c.sendQuery(report.id, report.commit)
+			q.sendQuery(report.id, report.commit)
 		}
 	}
 }
 
 // sendQuery also relays the committed entries after peerCommit.
-func (c *Core) sendQuery(peer NodeID, peerCommit Index) {
-	c.sendReport(MessageQuery, peer, CommitReport{Nonce: c.nonce, Query: c.query.sent}, peerCommit)
+func (q *querier) sendQuery(peer NodeID, peerCommit Index) {
+	q.sendReport(MessageQuery, peer, CommitReport{Nonce: q.nonce, Query: q.sent}, peerCommit)
 }
 
-func (c *Core) recordAnswer(answer queryAnswer) {
-	state := &c.query
-	index := slices.IndexFunc(state.answers, func(other queryAnswer) bool { return other.id == answer.id })
+func (q *querier) recordAnswer(answer queryAnswer) {
+	index := slices.IndexFunc(q.answers, func(other queryAnswer) bool { return other.id == answer.id })
 	if index < 0 {
-		state.answers = append(state.answers, answer)
-	} else if state.answers[index].generation.IsBefore(answer.generation) {
-		state.answers[index] = answer
+		q.answers = append(q.answers, answer)
+	} else if q.answers[index].generation.IsBefore(answer.generation) {
+		q.answers[index] = answer
 	}
 }
 
-func (c *Core) handleQuery(message *Message) {
-	report := c.receiveReport(message)
-	c.sendReport(MessageQueryResponse, message.From, CommitReport{Nonce: message.Report.Nonce, Query: message.Report.Query}, message.Report.Committed.Index)
-	if c.getCommitAck() < c.log.commit {
-		report.awaitedAck = c.log.commit
+func (q *querier) handleQuery(message *Message) {
+	report := q.receiveReport(message)
+	q.sendReport(MessageQueryResponse, message.From, CommitReport{Nonce: message.Report.Nonce, Query: message.Report.Query}, message.Report.Committed.Index)
+	if q.getCommitAck() < q.log.commit {
+		report.awaitedAck = q.log.commit
 	}
 }
 
-func (c *Core) handleQueryResponse(message *Message) {
-	report := c.receiveReport(message)
+func (q *querier) handleQueryResponse(message *Message) {
+	report := q.receiveReport(message)
 	if !message.Report.IsAbstaining {
-		c.setSignal(message.From, signalAnswersQueries, true)
+		q.setSignal(message.From, signalAnswersQueries, true)
 	}
-	if !c.isQueryInProgress() {
+	if !q.isQueryInProgress() {
 		return
 	}
 	report.hasAnswered = true
-	if message.Report.Nonce == c.nonce && (message.Report.Query == c.query.sent || defect.EarlierQueryCounts) && !message.Report.IsAbstaining {
-		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Report.Committed})
+	if message.Report.Nonce == q.nonce && (message.Report.Query == q.sent || defect.EarlierQueryCounts) && !message.Report.IsAbstaining {
+		q.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Report.Committed})
 	}
 }

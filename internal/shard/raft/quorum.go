@@ -8,30 +8,30 @@ import (
 )
 
 // countOwnVote returns what this node adds to a quorum: 1, or 0 if it is not a voter (L9).
-func (c *Core) countOwnVote() int {
-	if c.log.getMembership().IsVoter(c.config.ID) {
+func (n *localNode) countOwnVote() int {
+	if n.log.getMembership().IsVoter(n.config.ID) {
 		return 1
 	}
 	return 0
 }
 
 // hasQuorum reports whether this node and those added to peers at or after since are a majority.
-func (c *Core) hasQuorum(peers nodeTimes, since clock.Instant) bool {
-	membership := c.log.getMembership()
-	return c.countOwnVote()+peers.countVoters(membership, since) >= membership.CountQuorum()
+func (n *localNode) hasQuorum(peers nodeTimes, since clock.Instant) bool {
+	membership := n.log.getMembership()
+	return n.countOwnVote()+peers.countVoters(membership, since) >= membership.CountQuorum()
 }
 
 // computeQuorumValue returns the highest value that a majority of the current voters has
 // reached. Learners and recovering nodes never count (L9).
-func computeQuorumValue[T Index | Round | time.Duration | clock.Instant](c *Core, own T, getValue func(*progress) T) T {
+func computeQuorumValue[T Index | Round | time.Duration | clock.Instant](l *leaderState, own T, getValue func(*progress) T) T {
 	var buffer [MaxMemberCount]T
-	values := append(buffer[:0], own)[:c.countOwnVote()]
-	for _, follower := range c.leader.followers {
+	values := append(buffer[:0], own)[:l.countOwnVote()]
+	for _, follower := range l.followers {
 		if follower.isCounted() {
 			values = append(values, getValue(follower))
 		}
 	}
-	quorum := c.log.getMembership().CountQuorum()
+	quorum := l.log.getMembership().CountQuorum()
 	if len(values) < quorum {
 		return 0
 	}

@@ -21,16 +21,16 @@ type quorumCheck struct {
 
 // recordQuorum is called when a majority has confirmed the round of sendTime. A leader keeps its term
 // while rounds are confirmed in time to answer reads, with the lease or by waiting for a round (L4).
-func (c *Core) recordQuorum(sendTime clock.Instant) {
-	if c.now.Raw.Sub(sendTime) < max(c.config.Timing.ComputeEffectiveLease(), c.config.RequestTimeout) {
+func (l *leaderState) recordQuorum(sendTime clock.Instant) {
+	if l.now.Raw.Sub(sendTime) < max(l.config.Timing.ComputeEffectiveLease(), l.config.RequestTimeout) {
 		// Time without a majority does not count toward isConfirmationStalled.
-		if c.now.Raw.Sub(c.leader.quorum.time) > c.scaleCurrentTimeout(contactWindowDivisor) && c.log.commit >= c.leader.firstIndex {
-			c.leader.progressTime = c.now.Raw
+		if l.now.Raw.Sub(l.quorum.time) > l.scaleCurrentTimeout(contactWindowDivisor) && l.log.commit >= l.firstIndex {
+			l.progressTime = l.now.Raw
 		}
-		c.leader.quorum = quorumCheck{time: c.now.Raw, round: c.leader.round}
-		if newer := c.leader.confirmedRound + minUnconfirmedRoundCount; newer <= c.leader.round {
-			if newerSendTime, found := c.leader.findSendTime(newer); found {
-				c.leader.quorum.delay = c.now.Raw.Sub(newerSendTime.Raw)
+		l.quorum = quorumCheck{time: l.now.Raw, round: l.round}
+		if newer := l.confirmedRound + minUnconfirmedRoundCount; newer <= l.round {
+			if newerSendTime, found := l.findSendTime(newer); found {
+				l.quorum.delay = l.now.Raw.Sub(newerSendTime.Raw)
 			}
 		}
 	}
@@ -39,24 +39,24 @@ func (c *Core) recordQuorum(sendTime clock.Instant) {
 // getQuorumDeadline returns when the leader steps down unless recordQuorum accepts a newer round (L6). With a
 // short election timeout, a lagging leader can reach the quorum timeout within one round trip. Having sent
 // few rounds, it then waits for as long as a read does.
-func (c *Core) getQuorumDeadline() clock.Instant {
-	check, timeout := c.leader.quorum, min(c.config.Timing.ComputeQuorumTimeout(), c.leader.request.duration)
-	if c.leader.round-check.round < minUnconfirmedRoundCount {
-		timeout = max(timeout, c.config.RequestTimeout)
+func (l *leaderState) getQuorumDeadline() clock.Instant {
+	check, timeout := l.quorum, min(l.config.Timing.ComputeQuorumTimeout(), l.request.duration)
+	if l.round-check.round < minUnconfirmedRoundCount {
+		timeout = max(timeout, l.config.RequestTimeout)
 	}
-	return max(check.time.Add(timeout-check.delay), c.getSnapshotDeadline())
+	return max(check.time.Add(timeout-check.delay), l.getSnapshotDeadline())
 }
 
 // getSnapshotDeadline replaces the quorum deadline of a takeover that needs a snapshot. Its chunks delay the rounds, and
 // it would start again in the next term. So a stored chunk counts as an answer, with the longest quorum timeout.
-func (c *Core) getSnapshotDeadline() clock.Instant {
-	if !c.needsSnapshotForTakeover() {
+func (l *leaderState) getSnapshotDeadline() clock.Instant {
+	if !l.needsSnapshotForTakeover() {
 		return beginning
 	}
-	answerTime := computeQuorumValue(c, c.now.Raw, func(follower *progress) clock.Instant {
-		return max(follower.lastResponse, c.GetDeliveryTime(follower.id))
+	answerTime := computeQuorumValue(l, l.now.Raw, func(follower *progress) clock.Instant {
+		return max(follower.lastResponse, follower.delivered.time)
 	})
-	return answerTime.Add(c.config.Timing.ComputeQuorumTimeout())
+	return answerTime.Add(l.config.Timing.ComputeQuorumTimeout())
 }
 
 // GetServingRemaining returns for how long this node counts as serving without another confirmed round.
@@ -70,15 +70,15 @@ func (c *Core) GetServingRemaining(now clock.Reading) time.Duration {
 	return remaining
 }
 
-func (c *Core) needsSnapshotForTakeover() bool {
-	return c.log.commit < c.leader.firstIndex && slices.ContainsFunc(c.leader.followers, c.isBehindLog) &&
-		!c.isMajority(true, func(follower *progress) bool { return c.isResponsive(follower) && !c.isBehindLog(follower) })
+func (l *leaderState) needsSnapshotForTakeover() bool {
+	return l.log.commit < l.firstIndex && slices.ContainsFunc(l.followers, l.isBehindLog) &&
+		!l.isMajority(true, func(follower *progress) bool { return l.isResponsive(follower) && !l.isBehindLog(follower) })
 }
 
 // getTakeoverTimeout returns for how long a takeover may make no progress. One chunk can take far longer than the round trips before it.
-func (c *Core) getTakeoverTimeout() time.Duration {
-	if c.needsSnapshotForTakeover() {
-		return c.config.Timing.ElectionTimeout
+func (l *leaderState) getTakeoverTimeout() time.Duration {
+	if l.needsSnapshotForTakeover() {
+		return l.config.Timing.ElectionTimeout
 	}
-	return c.GetCurrentTimeout()
+	return l.GetCurrentTimeout()
 }

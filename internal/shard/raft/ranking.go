@@ -21,22 +21,22 @@ func (c *Core) SetRemoteNodes(remote []NodeID) { c.ranking.remote = slices.Clone
 func (c *Core) GetPreferredLeader() NodeID { return c.config.PreferredLeader }
 
 // IsAvoided reports whether SetRanking has ranked id last.
-func (c *Core) IsAvoided(id NodeID) bool { return slices.Contains(c.ranking.avoided, id) }
+func (n *localNode) IsAvoided(id NodeID) bool { return slices.Contains(n.ranking.avoided, id) }
 
 // IsRemote reports whether SetRemoteNodes has listed id.
-func (c *Core) IsRemote(id NodeID) bool { return slices.Contains(c.ranking.remote, id) }
+func (n *localNode) IsRemote(id NodeID) bool { return slices.Contains(n.ranking.remote, id) }
 
 // computePriority orders candidates with equal logs; lower is better. The hash spreads the
 // leaders of a failed machine over the others.
-func (c *Core) computePriority(id NodeID) uint64 {
+func (n *localNode) computePriority(id NodeID) uint64 {
 	hash := uint64(id) * 0x9e3779b97f4a7c15
 	priority := (hash^hash>>29)*0xbf58476d1ce4e5b9>>2 | 1
 	switch {
-	case c.IsAvoided(id) || c.hasAbandonedTerm(id):
+	case n.IsAvoided(id) || n.hasAbandonedTerm(id):
 		return priority | 1<<63
-	case id == c.config.PreferredLeader:
+	case id == n.config.PreferredLeader:
 		return 0
-	case c.IsRemote(id):
+	case n.IsRemote(id):
 		return priority | 1<<62
 	}
 	return priority
@@ -44,14 +44,14 @@ func (c *Core) computePriority(id NodeID) uint64 {
 
 // hasAbandonedTerm reports whether id has released the current term without naming a successor.
 // It is then loading its data or cut off, so the others must not wait for its campaign.
-func (c *Core) hasAbandonedTerm(id NodeID) bool {
-	return c.release.newest == Release{Leader: id, Term: c.state.Term}
+func (n *localNode) hasAbandonedTerm(id NodeID) bool {
+	return n.release.newest == Release{Leader: id, Term: n.state.Term}
 }
 
-func (c *Core) computeRank() int {
+func (n *localNode) computeRank() int {
 	rank := 0
-	for _, member := range c.log.getMembership() {
-		if !member.IsLearner && c.computePriority(member.ID) < c.computePriority(c.config.ID) {
+	for _, member := range n.log.getMembership() {
+		if !member.IsLearner && n.computePriority(member.ID) < n.computePriority(n.config.ID) {
 			rank++
 		}
 	}

@@ -16,7 +16,8 @@ func (c *Core) beginRecovery() {
 	}
 	c.delegation.closeGrant()
 	c.state.IsRecovering = true
-	c.restart, c.follower.recoveryIndex = nil, 0
+	c.follower.recoveryIndex = 0
+	c.restart.endCheck()
 	c.election.dropPendingGrant()
 	c.renewNonce()
 	c.emitEvent(EventAcknowledgedEntriesLost, c.follower.leader)
@@ -32,21 +33,21 @@ func (c *Core) finishRecovery() {
 }
 
 // handleRecoveryRequest forgets what a follower acknowledged before it lost its state.
-func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
-	if request.AppendResponse.Nonce == follower.replacedNonce && c.isResponsive(follower) {
+func (l *leaderState) handleRecoveryRequest(follower *progress, request *Message) {
+	if request.AppendResponse.Nonce == follower.replacedNonce && l.isResponsive(follower) {
 		// Two processes have this ID. The later request prevails, or each would restart the other's recovery.
 		return
 	}
 	replacedNonce, replacedGrant := follower.recoveryNonce, follower.route.grant
-	if *follower = c.newProgress(follower.id); defect.RoundIgnoresGeneration {
+	if *follower = l.newProgress(follower.id); defect.RoundIgnoresGeneration {
 		follower.route.grant = replacedGrant
 	}
 	follower.replacedNonce = replacedNonce
 	follower.isRecovering, follower.recoveryNonce = true, request.AppendResponse.Nonce
-	follower.minRound = c.leader.round + 1
-	follower.lastResponse = c.now.Raw
-	follower.recoveryIndex = c.appendRecoveryEntry(request)
-	c.emitEvent(EventRecoveryRequested, follower.id)
+	follower.minRound = l.round + 1
+	follower.lastResponse = l.now.Raw
+	follower.recoveryIndex = l.appendRecoveryEntry(request)
+	l.emitEvent(EventRecoveryRequested, follower.id)
 }
 
 // IsEmpty reports whether this node has never been activated and has never followed a leader.
@@ -64,6 +65,6 @@ func (c *Core) ActivateNode() {
 	}
 	c.state.IsRecovering = false
 	if c.config.PreferredLeader != None && c.config.PreferredLeader != c.config.ID {
-		c.postponeCampaign()
+		c.election.postponeCampaign()
 	}
 }

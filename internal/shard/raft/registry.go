@@ -84,6 +84,6 @@ func ReadRegistry(reader *wire.Reader) Registry {
 	return registry
 }
 
-func (c *Core) appendRegistry(registry Registry) Index {
-	return c.appendEntry(EntryEmpty, EncodeRegistry(registry))
+func (l *leaderState) appendRegistry(registry Registry) Index {
+	return l.host.appendEntry(EntryEmpty, EncodeRegistry(registry))
 }

@@ -24,7 +24,7 @@ func TestNodeBehindCompactedLogsStopsQueryingButStillAnswers(t *testing.T) {
 	lagging.RequestQuery(network.readClock(node))
 	network.runScript("advance 10ms")
 	require.False(t, lagging.CanQuery())
-	require.False(t, lagging.isAbstaining())
+	require.False(t, lagging.query.isAbstaining())
 }
 
 func TestNodeWithoutSpaceForRelayedEntriesStopsQueryingUntilItsSync(t *testing.T) {
@@ -48,7 +48,7 @@ func TestNodeWithoutSpaceForRelayedEntriesStopsQueryingUntilItsSync(t *testing.T
 	node.core.RequestQuery(network.readClock(node))
 	network.runScript("advance 10ms")
 	require.False(t, node.core.CanQuery())
-	require.False(t, node.core.isAbstaining())
+	require.False(t, node.core.query.isAbstaining())
 
 	node.isDiskStalled = false
 	network.runScript("advance 10ms")

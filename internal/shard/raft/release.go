@@ -24,7 +24,7 @@ func (c *Core) stepDown(successor NodeID, cause EventKind) {
 	if defect.DeposedLeaderApplies {
 		c.log.advanceConfirmed(c.log.commit)
 	}
-	if c.isClockTooSlow() {
+	if c.leader.isClockTooSlow() {
 		c.ping.withheldUntil = c.now.Raw.Add(2 * c.config.Timing.ElectionTimeout)
 	}
 	c.leader = nil
@@ -53,7 +53,7 @@ func (c *Core) learnRelease(release Release) {
 	if release.Term < c.state.Term || release.Successor == None {
 		return
 	}
-	c.scheduleCampaign(release)
+	c.election.scheduleCampaign(release)
 }
 
 func (c *Core) handleReleaseResponse(message *Message) {

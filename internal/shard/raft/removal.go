@@ -41,14 +41,15 @@ func (c *Core) MarkRemoved() {
 
 // storeRemoval keeps this directory from voting after a restart. Only a majority without it can end a recovery.
 func (c *Core) storeRemoval() {
-	c.state.IsRecovering, c.restart, c.follower.recoveryIndex = true, nil, 0
+	c.state.IsRecovering, c.follower.recoveryIndex = true, 0
+	c.restart.endCheck()
 }
 
 // ListFormerVoters returns the voters that were removed within formerVoterRetention, oldest first.
-func (c *Core) ListFormerVoters() []FormerVoter {
-	now := c.log.getEntry(c.log.getLastIndex()).Time
-	return slices.DeleteFunc(slices.Clone(c.log.getRegistry().FormerVoters), func(voter FormerVoter) bool {
-		return c.log.getMembership().IsVoter(voter.ID) || time.Duration(now-voter.RemovalTime) > formerVoterRetention
+func (n *localNode) ListFormerVoters() []FormerVoter {
+	now := n.log.getEntry(n.log.getLastIndex()).Time
+	return slices.DeleteFunc(slices.Clone(n.log.getRegistry().FormerVoters), func(voter FormerVoter) bool {
+		return n.log.getMembership().IsVoter(voter.ID) || time.Duration(now-voter.RemovalTime) > formerVoterRetention
 	})
 }
 
@@ -58,7 +59,7 @@ func (c *Core) recordFormerVoter(next Membership) {
 		if !member.IsLearner && !next.IsVoter(member.ID) && member.Location != "" {
 			registry, voters := c.log.getRegistry(), append(c.ListFormerVoters(), FormerVoter{member, c.GetLogTime(c.now)})
 			registry.FormerVoters = voters[max(0, len(voters)-maxFormerVoterCount):]
-			c.appendRegistry(registry)
+			c.leader.appendRegistry(registry)
 		}
 	}
 }
@@ -82,17 +83,19 @@ func (c *Core) RecordDroppedMembers(snapshot *SnapshotMetadata, reported Members
 
 // awaitFormerVoters delays the campaign of a node that has just loaded its log, by half an election timeout or until it hears a leader.
 // The operator may have undone its epoch's removals, and the former voters are then the only nodes it knows that can report that.
-func (c *Core) awaitFormerVoters() {
-	if c.log.getLastPosition().Term.GetEpoch() > 0 && len(c.ListFormerVoters()) > 0 {
-		c.formerVoterDeadline = new(c.now.Raw.Add(c.scaleTimeout(2)))
+func (e *election) awaitFormerVoters() {
+	if e.log.getLastPosition().Term.GetEpoch() > 0 && len(e.ListFormerVoters()) > 0 {
+		e.formerVoterDeadline = new(e.now.Raw.Add(e.scaleTimeout(2)))
 	}
 }
 
-func (c *Core) getFormerVoterDeadline() clock.Instant {
-	if c.formerVoterDeadline == nil {
+func (e *election) endFormerVoterWait() { e.formerVoterDeadline = nil }
+
+func (e *election) getFormerVoterDeadline() clock.Instant {
+	if e.formerVoterDeadline == nil {
 		return beginning
 	}
-	return *c.formerVoterDeadline
+	return *e.formerVoterDeadline
 }
 
 // IsRemoved reports whether MarkRemoved was called.

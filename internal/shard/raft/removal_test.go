@@ -127,10 +127,10 @@ func TestRestartedNodeAwaitsFormerVotersOnlyAfterANewEpoch(t *testing.T) {
 			if test.hearsLeader {
 				core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: position.Term, Append: &Append{Previous: position}})
 				core.HandleMessage(now, &Message{Type: MessageRelease, From: 2, To: 1, Term: position.Term, Release: Release{Leader: 2, Term: position.Term}})
-				core.restart = nil // The restart check would wait for an answer of node 2.
+				core.restart.endCheck() // The restart check would wait for an answer of node 2.
 			}
-			require.Equal(t, test.isDelayed, core.getCampaignTime() > now.Raw)
-			require.LessOrEqual(t, core.getCampaignTime(), now.Raw.Add(core.config.Timing.ElectionTimeout/2))
+			require.Equal(t, test.isDelayed, core.election.getCampaignTime() > now.Raw)
+			require.LessOrEqual(t, core.election.getCampaignTime(), now.Raw.Add(core.config.Timing.ElectionTimeout/2))
 		})
 	}
 }

@@ -66,20 +66,20 @@ type progress struct {
 	clock peerClock
 }
 
-func (c *Core) newProgress(id NodeID) progress {
-	last := c.log.getLastIndex()
+func (l *leaderState) newProgress(id NodeID) progress {
+	last := l.log.getLastIndex()
 	return progress{
-		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
-		needsHeartbeat: true, lastProgress: c.now.Raw, followerHealth: c.resetFollowerHealth(id),
+		id: id, isLearner: !l.log.getMembership().IsVoter(id), sent: last, windowStart: last,
+		needsHeartbeat: true, lastProgress: l.now.Raw, followerHealth: l.resetFollowerHealth(id),
 	}
 }
 
 // rewindFollowers starts a new leader's appends where the logs of its followers end, which saves the round trip
 // of a rejection. A position may be outdated, so it never causes a snapshot.
-func (c *Core) rewindFollowers(peerLogs map[NodeID]Position) {
-	for _, follower := range c.leader.followers {
+func (l *leaderState) rewindFollowers(peerLogs map[NodeID]Position) {
+	for _, follower := range l.followers {
 		if position, found := peerLogs[follower.id]; found {
-			if index := c.log.findLastPossibleMatch(position); index >= c.log.base.Index {
+			if index := l.log.findLastPossibleMatch(position); index >= l.log.base.Index {
 				follower.sent, follower.windowStart = index, index
 			}
 		}
@@ -96,56 +96,55 @@ func (c *Core) findFollower(peer NodeID) *progress {
 
 func (p *progress) isCounted() bool { return !p.isLearner && !p.isRecovering }
 
-func (c *Core) isResponsive(follower *progress) bool {
-	return follower.lastResponse > c.now.Raw.Add(-c.scaleTimeout(silenceDivisor))
+func (l *leaderState) isResponsive(follower *progress) bool {
+	return follower.lastResponse > l.now.Raw.Add(-l.scaleTimeout(silenceDivisor))
 }
 
 // replicateLog sends the entries and heartbeats that are due, as one round, and returns when the
 // next are.
-func (c *Core) replicateLog() clock.Instant {
-	state := c.leader
-	c.raiseFeatureVersion()
-	beginsRound := c.delegation.advanceRoutes()
+func (l *leaderState) replicateLog() clock.Instant {
+	l.raiseFeatureVersion()
+	beginsRound := l.delegation.advanceRoutes()
 	// Waiting reads share a round: the next one starts when the previous one is confirmed.
-	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
-	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
-	c.advanceApplyProbe(isHeartbeatDue)
-	c.advanceHedgeTimers()
-	c.selectImmediateFollowers()
-	messageCount, deadline := len(c.outbox.messages), clock.Never
-	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime && (c.delegation.id == 0 || c.delegation.routing.activeCount < len(state.followers)) {
+	isReadWaiting := l.requestedRound > l.heartbeatRound && l.confirmedRound >= l.heartbeatRound
+	isHeartbeatDue := l.now.Raw >= l.heartbeatTime || isReadWaiting
+	l.advanceApplyProbe(isHeartbeatDue)
+	l.advanceHedgeTimers()
+	l.selectImmediateFollowers()
+	messageCount, deadline := len(l.outbox.messages), clock.Never
+	if overdueTime := l.getHedgeDeadline(); l.now.Raw < overdueTime && (l.delegation.id == 0 || l.delegation.routing.activeCount < len(l.followers)) {
 		deadline = overdueTime
 	}
-	for _, follower := range state.followers {
-		c.advanceLagProbe(follower)
-		deadline = min(deadline, c.sendEntries(follower))
-		isRecoveryDue := !follower.isRecoveryAnnounced && c.canReadmit(follower)
-		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue || c.isCommitAnnouncementDue(follower) {
-			c.sendAppend(follower, nil)
+	for _, follower := range l.followers {
+		l.advanceLagProbe(follower)
+		deadline = min(deadline, l.sendEntries(follower))
+		isRecoveryDue := !follower.isRecoveryAnnounced && l.canReadmit(follower)
+		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue || l.isCommitAnnouncementDue(follower) {
+			l.sendAppend(follower, nil)
 			follower.needsHeartbeat = false
 		}
 	}
-	if isHeartbeatDue || beginsRound || len(c.outbox.messages) > messageCount || state.round == 0 {
-		c.beginRound()
+	if isHeartbeatDue || beginsRound || len(l.outbox.messages) > messageCount || l.round == 0 {
+		l.beginRound()
 	}
 	if isHeartbeatDue {
-		c.timeHeartbeat()
-		state.heartbeatTime, state.heartbeatRound = c.now.Raw.Add(c.config.Timing.HeartbeatInterval), state.round
+		l.timeHeartbeat()
+		l.heartbeatTime, l.heartbeatRound = l.now.Raw.Add(l.config.Timing.HeartbeatInterval), l.round
 	}
-	return min(deadline, state.heartbeatTime, c.delegation.awaitRoutes())
+	return min(deadline, l.heartbeatTime, l.delegation.awaitRoutes())
 }
 
 // selectImmediateFollowers marks the followers that complete a quorum with the leader: those that
 // have synced the most. A slow one is thus replaced as soon as a deferred one overtakes it.
-func (c *Core) selectImmediateFollowers() {
-	followers := c.leader.followers
+func (l *leaderState) selectImmediateFollowers() {
+	followers := l.followers
 	// The sort is stable, so a tie keeps the current choice.
 	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.match, a.match) })
-	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote() - c.delegation.routing.activeCount
-	if c.isOwnDiskSlow() {
+	neededCount := l.log.getMembership().CountQuorum() - l.countOwnVote() - l.delegation.routing.activeCount
+	if l.isOwnDiskSlow() {
 		neededCount++
 	}
-	isUrgent := c.log.confirmed < c.leader.firstIndex || c.leader.transfer.target != None || c.now.Raw >= c.getHedgeDeadline()
+	isUrgent := l.log.confirmed < l.firstIndex || l.transfer.target != None || l.now.Raw >= l.getHedgeDeadline()
 	for _, follower := range followers {
 		if follower.route.isActive {
 			follower.isNeeded, follower.isImmediate = true, false
@@ -160,98 +159,97 @@ func (c *Core) selectImmediateFollowers() {
 }
 
 // sendEntries sends follower what the window allows, and returns when deferred entries are due.
-func (c *Core) sendEntries(follower *progress) clock.Instant {
-	if c.isUpgradeRequired(follower) {
+func (l *leaderState) sendEntries(follower *progress) clock.Instant {
+	if l.isUpgradeRequired(follower) {
 		return clock.Never
 	}
-	last := c.log.getLastIndex()
-	for follower.sent < last && !c.isBehindLog(follower) && c.hasWindowSpace(follower) {
-		if !follower.isImmediate && c.now.Raw < follower.deferUntil && c.log.measureSize(follower.sent, last) < maxAppendSize {
+	last := l.log.getLastIndex()
+	for follower.sent < last && !l.isBehindLog(follower) && l.hasWindowSpace(follower) {
+		if !follower.isImmediate && l.now.Raw < follower.deferUntil && l.log.measureSize(follower.sent, last) < maxAppendSize {
 			return follower.deferUntil
 		}
-		c.sendAppend(follower, c.log.getEntriesAfter(follower.sent, maxAppendSize))
-		follower.deferUntil = c.now.Raw.Add(c.config.DeferInterval)
+		l.sendAppend(follower, l.log.getEntriesAfter(follower.sent, maxAppendSize))
+		follower.deferUntil = l.now.Raw.Add(l.config.DeferInterval)
 	}
 	return clock.Never
 }
 
 // sendAppend sends entries in the round that the call in progress is about to begin.
-func (c *Core) sendAppend(follower *progress, entries []Entry) {
+func (l *leaderState) sendAppend(follower *progress, entries []Entry) {
 	previous := follower.sent
 	if follower.route.isActive {
 		// A heartbeat may overtake the routed entries.
 		previous = follower.match
 	}
-	request := c.outbox.appends.storePayload(Append{
-		Round: c.leader.round + 1, MaxPromise: c.config.Timing.ElectionTimeout,
-		Previous: c.log.getPosition(max(previous, c.log.base.Index)), Commit: c.log.commit, Match: follower.match,
-		Confirmed:      c.log.confirmed,
-		LeaderAck:      c.newLeaderAck(),
-		Latency:        c.getRequestedLatency(follower),
-		IsLagging:      c.isLagReported(follower),
-		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
+	request := l.outbox.appends.storePayload(Append{
+		Round: l.round + 1, MaxPromise: l.config.Timing.ElectionTimeout,
+		Previous: l.log.getPosition(max(previous, l.log.base.Index)), Commit: l.log.commit, Match: follower.match,
+		Confirmed:      l.log.confirmed,
+		LeaderAck:      l.newLeaderAck(),
+		Latency:        l.getRequestedLatency(follower),
+		IsLagging:      l.isLagReported(follower),
+		FeatureVersion: l.log.getRegistry().FeatureVersion, ReceiverGeneration: l.GetGeneration(follower.id),
 	})
-	if c.config.Timing.IsAdaptive() {
-		request.RequestedPromise, request.Nonce = c.leader.request.duration, follower.clock.nonce
+	if l.config.Timing.IsAdaptive() {
+		request.RequestedPromise, request.Nonce = l.request.duration, follower.clock.nonce
 	}
-	if c.canReadmit(follower) {
+	if l.canReadmit(follower) {
 		request.Nonce, request.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
 		follower.isRecoveryAnnounced = true
 	}
 	follower.sent += Index(len(entries))
-	follower.announcedCommit = min(follower.sent, c.log.commit)
-	c.sendMessage(Message{Type: MessageAppend, To: follower.id, Append: request, Entries: entries})
+	follower.announcedCommit = min(follower.sent, l.log.commit)
+	l.host.sendMessage(Message{Type: MessageAppend, To: follower.id, Append: request, Entries: entries})
 }
 
-func (c *Core) handleAppendResponse(message *Message) {
+func (l *leaderState) handleAppendResponse(message *Message) {
 	response := message.AppendResponse
-	state := c.leader
-	if state == nil || message.Term != c.state.Term || response.Round == 0 || response.Round > state.round ||
-		max(response.Match, response.Received) > c.log.getLastIndex() {
+	if message.Term != l.state.Term || response.Round == 0 || response.Round > l.round ||
+		max(response.Match, response.Received) > l.log.getLastIndex() {
 		return
 	}
-	follower := state.findProgress(message.From)
-	if follower == nil || response.Round < follower.minRound || !c.acceptFollowerVersion(follower, response.FeatureVersion) {
+	follower := l.findProgress(message.From)
+	if follower == nil || response.Round < follower.minRound || !l.acceptFollowerVersion(follower, response.FeatureVersion) {
 		return
 	}
 	if response.IsRecovering && response.Nonce != follower.recoveryNonce {
-		c.handleRecoveryRequest(follower, message)
-		c.updateLease()
+		l.handleRecoveryRequest(follower, message)
+		l.updateLease()
 		return
 	}
-	c.assignFirstGeneration(c.log.getRegistry().FeatureVersion, c.log.commit)
-	c.recordGeneration(c.config.ID, c.GetGeneration(c.config.ID))
-	c.recordGeneration(follower.id, message.Generation)
+	l.assignFirstGeneration(l.log.getRegistry().FeatureVersion, l.log.commit)
+	l.recordGeneration(l.config.ID, l.GetGeneration(l.config.ID))
+	l.recordGeneration(follower.id, message.Generation)
 	follower.isRecovering = follower.isRecovering && response.IsRecovering
-	c.recordFollowerLatency(follower, response)
-	follower.round, follower.lastResponse, follower.applied = max(follower.round, response.Round), c.now.Raw, response.Applied
+	l.recordFollowerLatency(follower, response)
+	follower.round, follower.lastResponse, follower.applied = max(follower.round, response.Round), l.now.Raw, response.Applied
 	if response.Match > follower.match || response.Match == response.Received {
-		follower.lastSync = c.now.Raw
+		follower.lastSync = l.now.Raw
 	}
 	if response.Match > follower.match {
-		c.raiseMatch(follower, response.Match)
-	} else if follower.match == c.log.getLastIndex() {
-		follower.lastProgress = c.now.Raw
+		l.raiseMatch(follower, response.Match)
+	} else if follower.match == l.log.getLastIndex() {
+		follower.lastProgress = l.now.Raw
 	}
-	c.delegation.recordFollowerGrant(follower, response.Grant)
+	l.delegation.recordFollowerGrant(follower, response.Grant)
 	follower.sent, follower.commitAck = max(follower.sent, response.Received), max(follower.commitAck, response.CommitAck)
 	follower.windowStart = max(follower.windowStart, follower.match)
 	if response.IsRejected && response.Round >= follower.rewindRound {
-		c.delegation.failRoute(follower, refusalRetryDelay)
-		follower.sent = max(c.log.findLastPossibleMatch(response.Hint), follower.match)
-		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, state.round+1, 0
-		c.emitEvent(EventAppendRejected, follower.id)
+		l.delegation.failRoute(follower, refusalRetryDelay)
+		follower.sent = max(l.log.findLastPossibleMatch(response.Hint), follower.match)
+		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, l.round+1, 0
+		l.emitEvent(EventAppendRejected, follower.id)
 	}
-	c.measureDrift(follower, response)
-	c.recordPeerClock(follower, response)
-	c.updateCommit()
+	l.measureDrift(follower, response)
+	l.host.recordPeerClock(follower, response)
+	l.updateCommit()
 	// After an election, this brings the followers to one applied index, at which their state hashes are comparable.
-	c.log.advanceConfirmed(min(response.Applied, response.CommitAck))
-	c.updateLease()
+	l.log.advanceConfirmed(min(response.Applied, response.CommitAck))
+	l.updateLease()
 }
 
-func (c *Core) raiseMatch(follower *progress, match Index) {
-	c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, match), match))
-	c.recordProgress(follower.id)
+func (l *leaderState) raiseMatch(follower *progress, match Index) {
+	l.recordDelivery(follower, l.log.measureSize(min(follower.windowStart, match), match))
+	l.recordProgress(follower.id)
 	follower.match = match
 }

@@ -2,8 +2,31 @@ package raft
 
 import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
 
-// restartCheck guards against a volume that was rolled back at block level, which looks like a
+// restartHost is what a restartGuard needs of the Core.
+type restartHost interface {
+	GetLeader() NodeID
+	IsLeader() bool
+	adoptTerm(term Term)
+	beginRecovery()
+	getCopyStart() Index
+	hasReceivedAppend() bool
+	mergeEntries(peer NodeID, entries []Entry)
+	resendProbes()
+	sendMessage(message Message)
+	withdrawCandidacy()
+}
+
+// restartGuard guards against a volume that was rolled back at block level, which looks like a
 // crash. Until a leader has caught it up, a restarted node compares itself with its peers.
+type restartGuard struct {
+	*localNode
+	host       restartHost
+	deliveries *deliveryLimiter
+
+	// check is nil once this node is known to hold everything that it ever acknowledged.
+	check *restartCheck
+}
+
 type restartCheck struct {
 	// The timeouts run from start, when the data is loaded: only then can the node ask its peers.
 	processStart, start clock.Instant
@@ -24,32 +47,36 @@ type restartCheck struct {
 	firstCopiedIndex Index
 }
 
+func (g *restartGuard) startCheck() { g.check.start = g.now.Raw }
+
+func (g *restartGuard) endCheck() { g.check = nil }
+
 // getRestartCheckEnd returns the instant from which the restart check restricts no vote.
-func (c *Core) getRestartCheckEnd() clock.Instant {
-	return c.restart.start.Add(3 * c.scaleTimeout(2))
+func (g *restartGuard) getRestartCheckEnd() clock.Instant {
+	return g.check.start.Add(3 * g.scaleTimeout(2))
 }
 
 // hasCaughtUpWithLeader reports whether this node knows a commit of its leader's term. During the restart
 // check that proves nothing, because the append may be a delayed one.
 func (c *Core) hasCaughtUpWithLeader() bool {
-	return c.GetLeader() != None && !c.state.IsRecovering && c.log.getEntry(c.log.commit).Term == c.state.Term && !c.isRestartCheckRunning()
+	return c.GetLeader() != None && !c.state.IsRecovering && c.log.getEntry(c.log.commit).Term == c.state.Term && !c.restart.isRestartCheckRunning()
 }
 
-func (c *Core) isRestartCheckRunning() bool {
-	return c.restart != nil && c.now.Raw < c.getRestartCheckEnd()
+func (g *restartGuard) isRestartCheckRunning() bool {
+	return g.check != nil && g.now.Raw < g.getRestartCheckEnd()
 }
 
 // listProbedPeers returns the other voters. During the restart check it adds every node that has sent a
 // message, because a rollback may have erased that node's promotion and the writes that it holds.
-func (c *Core) listProbedPeers() (peers []NodeID) {
-	membership := c.log.getMembership()
+func (g *restartGuard) listProbedPeers() (peers []NodeID) {
+	membership := g.log.getMembership()
 	for _, member := range membership {
-		if member.ID != c.config.ID && !member.IsLearner {
+		if member.ID != g.config.ID && !member.IsLearner {
 			peers = append(peers, member.ID)
 		}
 	}
-	for _, sender := range c.peers.listHeardPeers(beginning) {
-		if c.isRestartCheckRunning() && !membership.IsVoter(sender) {
+	for _, sender := range g.peers.listHeardPeers(beginning) {
+		if g.isRestartCheckRunning() && !membership.IsVoter(sender) {
 			peers = append(peers, sender)
 		}
 	}
@@ -59,20 +86,20 @@ func (c *Core) listProbedPeers() (peers []NodeID) {
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
 // that ends at position: once all probed peers have answered or the election timeout has passed, and
 // for a log older than the best answer only after 1.5 election timeouts.
-func (c *Core) getRestartVoteTime(position Position) clock.Instant {
-	check := c.restart
+func (g *restartGuard) getRestartVoteTime(position Position) clock.Instant {
+	check := g.check
 	if check == nil {
 		return beginning
 	}
-	if c.isBlockedBySuspectedRollback(position) {
+	if g.isBlockedBySuspectedRollback(position) {
 		return clock.Never
 	}
-	timeout := c.config.Timing.ElectionTimeout
+	timeout := g.config.Timing.ElectionTimeout
 	if position.IsBefore(check.best) {
-		return c.getRestartCheckEnd()
+		return g.getRestartCheckEnd()
 	}
 	voteTime := check.start
-	for _, peer := range c.listProbedPeers() {
+	for _, peer := range g.listProbedPeers() {
 		index := check.answered.findIndex(peer)
 		if index < 0 {
 			return check.start.Add(timeout)
@@ -84,31 +111,31 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 
 // canAcknowledge reports whether the restart check allows a response to a leader. A rollback may
 // have erased the term that deposed that leader, so the node waits for its peers as it does for a vote.
-func (c *Core) canAcknowledge() bool {
-	check, membership := c.restart, c.log.getMembership()
-	if check == nil || !c.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() {
+func (g *restartGuard) canAcknowledge() bool {
+	check, membership := g.check, g.log.getMembership()
+	if check == nil || !g.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() {
 		return true
 	}
-	return c.now.Raw >= c.getRestartVoteTime(check.best)
+	return g.now.Raw >= g.getRestartVoteTime(check.best)
 }
 
 // endRestartCheckIfCurrent is called when a leader has caught this node up. That alone proves
 // nothing: the leader may be deposed by a term that the rollback erased, or its append may be old.
 // So a majority of the voters, without this node, must have answered, none with a newer log.
-func (c *Core) endRestartCheckIfCurrent() {
-	check, membership := c.restart, c.log.getMembership()
-	if !c.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !c.log.getLastPosition().IsBefore(check.best) {
-		c.restart = nil
+func (g *restartGuard) endRestartCheckIfCurrent() {
+	check, membership := g.check, g.log.getMembership()
+	if check != nil && !g.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !g.log.getLastPosition().IsBefore(check.best) {
+		g.endCheck()
 	}
 }
 
 func (c *Core) handleProbe(message *Message) {
 	record := c.state.Promise
 	record.Lock = LockID{}
-	missing := c.findMissingEntries(message)
-	c.sendProbeAnswer(message, Message{Type: MessageProbeResponse, To: message.From, Entries: missing.entries, ProbeResponse: &ProbeResponse{
+	missing := c.restart.findMissingEntries(message)
+	c.restart.sendProbeAnswer(message, Message{Type: MessageProbeResponse, To: message.From, Entries: missing.entries, ProbeResponse: &ProbeResponse{
 		Nonce: message.Probe.Nonce, SendTime: message.Probe.SendTime, Last: c.log.getLastPosition(),
-		Promise: record, IsRecovering: c.state.IsRecovering, CannotVote: !c.canSupportRequesters(),
+		Promise: record, IsRecovering: c.state.IsRecovering, CannotVote: !c.election.canSupportRequesters(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
 		Previous:  missing.previous, FeatureVersion: missing.featureVersion,
 	}})
@@ -123,9 +150,9 @@ func pickNewer(a, b Position) Position {
 
 // recordCommit durably rules out votes for logs without the committed entry at position. Unlike
 // the timeouts of the check, this delays no election: such a log can win only through a rollback.
-func (c *Core) recordCommit(position Position) {
-	if c.log.getLastPosition().IsBefore(position) {
-		c.state.KnownCommit = pickNewer(c.state.KnownCommit, position)
+func (g *restartGuard) recordCommit(position Position) {
+	if g.log.getLastPosition().IsBefore(position) {
+		g.state.KnownCommit = pickNewer(g.state.KnownCommit, position)
 	}
 }
 
@@ -148,49 +175,52 @@ func (r *restartCheck) recordLog(answer *Message) {
 }
 
 func (c *Core) handleProbeResponse(message *Message) {
-	if message.ProbeResponse.Nonce != c.nonce {
-		return
+	if message.ProbeResponse.Nonce == c.nonce {
+		c.restart.handleAnswer(message)
+		c.election.recordSupport(message)
 	}
-	if c.restart != nil {
-		c.recordRestartAnswer(message)
-	} else if c.isRemoved {
-		c.recordCommit(message.ProbeResponse.Committed)
+}
+
+func (g *restartGuard) handleAnswer(message *Message) {
+	if g.check != nil {
+		g.recordRestartAnswer(message)
+	} else if g.isRemoved {
+		g.recordCommit(message.ProbeResponse.Committed)
 	}
-	c.copyEntries(message)
-	c.recordSupport(message)
+	g.copyEntries(message)
 }
 
 // handleSupersededAnswer does not count the answer to a probe, but its commit and its entries still protect writes.
-func (c *Core) handleSupersededAnswer(message *Message) {
-	if message.Type == MessageProbeResponse && message.ProbeResponse.Nonce == c.nonce && c.restart != nil {
-		c.recordCommit(message.ProbeResponse.Committed)
-		c.copyEntries(message)
+func (g *restartGuard) handleSupersededAnswer(message *Message) {
+	if message.Type == MessageProbeResponse && message.ProbeResponse.Nonce == g.nonce && g.check != nil {
+		g.recordCommit(message.ProbeResponse.Committed)
+		g.copyEntries(message)
 	}
 }
 
-func (c *Core) recordRestartAnswer(message *Message) {
+func (g *restartGuard) recordRestartAnswer(message *Message) {
 	response := message.ProbeResponse
-	check := c.restart
-	if c.leader == nil && message.Term > c.state.Term && message.Term.GetEpoch() == c.state.Term.GetEpoch() {
+	check := g.check
+	if !g.host.IsLeader() && message.Term > g.state.Term && message.Term.GetEpoch() == g.state.Term.GetEpoch() {
 		// observeTerm ignores a sender outside the stored membership, whose entries cannot be copied without its term.
-		c.adoptTerm(message.Term)
+		g.host.adoptTerm(message.Term)
 	}
-	c.recordCommit(response.Committed)
+	g.recordCommit(response.Committed)
 	check.recordLog(message)
 	if !response.IsRecovering && !response.CannotVote {
-		check.unsuspected.addNode(message.From, c.now.Raw)
+		check.unsuspected.addNode(message.From, g.now.Raw)
 	}
 	if check.answered.containsNode(message.From) {
 		return
 	}
-	check.answered.addNode(message.From, c.now.Raw)
+	check.answered.addNode(message.From, g.now.Raw)
 	if !response.IsRecovering {
-		check.intact.addNode(message.From, c.now.Raw)
+		check.intact.addNode(message.From, g.now.Raw)
 	}
 	// A rollback also loses promises and votes. Assume the peer's promise, and that the vote of
 	// the peer's term is spent.
-	c.assumePromise(response.Promise)
-	if message.Term == c.state.Term && c.state.Vote == None {
-		c.state.Vote = c.config.ID
+	g.assumePromise(response.Promise, check.processStart)
+	if message.Term == g.state.Term && g.state.Vote == None {
+		g.state.Vote = g.config.ID
 	}
 }

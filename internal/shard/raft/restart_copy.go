@@ -39,11 +39,11 @@ func (s logSuffix) getLastPosition() Position {
 
 // newProbe requests entries only up to the first answer of peer, because no rollback erased later ones.
 // After that answer, a node that has a leader receives them from the leader.
-func (c *Core) newProbe(peer NodeID) *Probe {
-	probe := &Probe{Nonce: c.nonce, SendTime: max(c.now.Raw, 0), Last: c.log.getLastPosition(), Committed: c.log.getPosition(c.log.commit)}
-	if c.restart != nil {
-		peerLog, hasAnswered := c.restart.logs[peer]
-		probe.RequestsEntries = !hasAnswered || probe.Last.IsBefore(peerLog) && c.GetLeader() == None && !c.isCopyRedundant(peer)
+func (g *restartGuard) newProbe(peer NodeID) *Probe {
+	probe := &Probe{Nonce: g.nonce, SendTime: max(g.now.Raw, 0), Last: g.log.getLastPosition(), Committed: g.log.getPosition(g.log.commit)}
+	if g.check != nil {
+		peerLog, hasAnswered := g.check.logs[peer]
+		probe.RequestsEntries = !hasAnswered || probe.Last.IsBefore(peerLog) && g.host.GetLeader() == None && !g.isCopyRedundant(peer)
 	}
 	return probe
 }
@@ -56,42 +56,42 @@ type receivedCopy struct {
 }
 
 // isCopyRedundant reports whether peer has recently sent entries that did not extend the log, and would send them again.
-func (c *Core) isCopyRedundant(peer NodeID) bool {
-	received, found := c.restart.receivedCopies[peer]
-	return found && received.last == c.log.getLastPosition() && received.term == c.state.Term && c.now.Raw.Sub(received.time) < c.scaleTimeout(copyRetryDivisor)
+func (g *restartGuard) isCopyRedundant(peer NodeID) bool {
+	received, found := g.check.receivedCopies[peer]
+	return found && received.last == g.log.getLastPosition() && received.term == g.state.Term && g.now.Raw.Sub(received.time) < g.scaleTimeout(copyRetryDivisor)
 }
 
 // sendProbeAnswer drops an answer whose entries must wait. Without them it would support the campaign of a
 // node that lacks relayed entries.
-func (c *Core) sendProbeAnswer(probe *Message, answer Message) {
+func (g *restartGuard) sendProbeAnswer(probe *Message, answer Message) {
 	size := 0
 	for _, entry := range answer.Entries {
 		size += entryOverhead + len(entry.Data)
 	}
 	if size <= maxRepeatedCopySize {
-		c.sendMessage(answer)
-	} else if c.admitDelivery(probe.From, probe.Probe.Last) {
-		c.sendDelivery(answer)
+		g.host.sendMessage(answer)
+	} else if g.deliveries.admitDelivery(probe.From, probe.Probe.Last) {
+		g.deliveries.sendDelivery(answer)
 	}
 }
 
 // findMissingEntries returns the entries for the answer to probe. Requested entries follow the sender's last
 // entry; its commit index, if the logs diverge; or this node's confirmed index, if both precede getCopyStart.
-func (c *Core) findMissingEntries(probe *Message) logSuffix {
+func (g *restartGuard) findMissingEntries(probe *Message) logSuffix {
 	// A recovering node accepts no entries and echoes no pings.
-	if c.restart != nil && probe.Generation != PendingGeneration {
+	if g.check != nil && probe.Generation != PendingGeneration {
 		// The receiver attributes the entries to this node's own log unless they are newer than that log.
-		relayed := c.restart.relayed
-		if !probe.Probe.Last.IsBefore(relayed.previous) && pickNewer(probe.Probe.Last, c.log.getLastPosition()).IsBefore(relayed.getLastPosition()) {
+		relayed := g.check.relayed
+		if !probe.Probe.Last.IsBefore(relayed.previous) && pickNewer(probe.Probe.Last, g.log.getLastPosition()).IsBefore(relayed.getLastPosition()) {
 			return relayed
 		}
 	}
-	if !probe.Probe.RequestsEntries || c.state.IsRecovering || !probe.Probe.Last.IsBefore(c.log.getLastPosition()) {
+	if !probe.Probe.RequestsEntries || g.state.IsRecovering || !probe.Probe.Last.IsBefore(g.log.getLastPosition()) {
 		return logSuffix{}
 	}
-	for _, previous := range [...]Position{probe.Probe.Last, probe.Probe.Committed, c.log.getPosition(c.log.confirmed)} {
-		if previous.Index >= c.getCopyStart() && previous.Index < c.log.getLastIndex() && c.log.containsPosition(previous) {
-			return logSuffix{previous, slices.Clone(c.log.getEntriesAfter(previous.Index, maxAppendSize)), c.log.getRegistry().FeatureVersion}
+	for _, previous := range [...]Position{probe.Probe.Last, probe.Probe.Committed, g.log.getPosition(g.log.confirmed)} {
+		if previous.Index >= g.host.getCopyStart() && previous.Index < g.log.getLastIndex() && g.log.containsPosition(previous) {
+			return logSuffix{previous, slices.Clone(g.log.getEntriesAfter(previous.Index, maxAppendSize)), g.log.getRegistry().FeatureVersion}
 		}
 	}
 	return logSuffix{}
@@ -108,56 +108,56 @@ func (c *Core) getCopyStart() Index {
 }
 
 // copyEntries merges the entries of answer if they are from a newer log, or keeps them for other nodes.
-func (c *Core) copyEntries(answer *Message) {
-	suffix, last := logSuffix{answer.ProbeResponse.Previous, answer.Entries, answer.ProbeResponse.FeatureVersion}, c.log.getLastPosition()
-	if check := c.restart; check != nil && len(answer.Entries) > 0 {
+func (g *restartGuard) copyEntries(answer *Message) {
+	suffix, last := logSuffix{answer.ProbeResponse.Previous, answer.Entries, answer.ProbeResponse.FeatureVersion}, g.log.getLastPosition()
+	if check := g.check; check != nil && len(answer.Entries) > 0 {
 		if check.receivedCopies == nil {
 			check.receivedCopies = map[NodeID]receivedCopy{}
 		}
-		check.receivedCopies[answer.From] = receivedCopy{last, c.state.Term, c.now.Raw}
+		check.receivedCopies[answer.From] = receivedCopy{last, g.state.Term, g.now.Raw}
 	}
 	source := pickNewer(answer.ProbeResponse.Last, suffix.getLastPosition())
-	canAccept := c.leader == nil && !c.state.IsRecovering && source.Term <= c.state.Term && suffix.featureVersion <= c.config.FeatureVersion
+	canAccept := !g.host.IsLeader() && !g.state.IsRecovering && source.Term <= g.state.Term && suffix.featureVersion <= g.config.FeatureVersion
 	// A log can end in a later term and still lack a committed entry, as in figure 8 of the Raft paper.
-	_, isContradicted := c.log.findContradiction(suffix.previous, suffix.entries)
+	_, isContradicted := g.log.findContradiction(suffix.previous, suffix.entries)
 	if len(suffix.entries) == 0 || !last.IsBefore(source) || !canAccept || isContradicted {
 		return
 	}
 	// A log of an earlier term must not replace entries that this node has acknowledged to a later leader.
-	canMerge := suffix.previous == last || c.log.containsPosition(suffix.previous) && source.Term >= c.state.Promise.Term
-	if !canMerge || c.IsLogObsolete() {
-		if check := c.restart; check != nil && check.relayed.getLastPosition().IsBefore(suffix.getLastPosition()) && check.relayed.getLastPosition().IsBefore(check.best) {
+	canMerge := suffix.previous == last || g.log.containsPosition(suffix.previous) && source.Term >= g.state.Promise.Term
+	if !canMerge || g.IsLogObsolete() {
+		if check := g.check; check != nil && check.relayed.getLastPosition().IsBefore(suffix.getLastPosition()) && check.relayed.getLastPosition().IsBefore(check.best) {
 			check.relayed = logSuffix{suffix.previous, slices.Clone(suffix.entries), suffix.featureVersion}
 		}
 		return
 	}
-	first := slices.IndexFunc(suffix.entries, func(entry Entry) bool { return !c.log.containsPosition(Position{entry.Index, entry.Term}) })
-	if first >= 0 && c.hasLogSpace() {
-		c.mergeCopy(answer.From, suffix.entries[first:])
+	first := slices.IndexFunc(suffix.entries, func(entry Entry) bool { return !g.log.containsPosition(Position{entry.Index, entry.Term}) })
+	if first >= 0 && g.hasLogSpace() {
+		g.mergeCopy(answer.From, suffix.entries[first:])
 	}
 }
 
-func (c *Core) mergeCopy(peer NodeID, entries []Entry) {
-	c.mergeEntries(peer, entries)
+func (g *restartGuard) mergeCopy(peer NodeID, entries []Entry) {
+	g.host.mergeEntries(peer, entries)
 	// A suspected rollback has a stricter check, and after an append this process has acknowledged entries itself.
-	if check := c.restart; check != nil && c.follower.leader == None && !c.state.IsRollbackSuspected {
+	if check := g.check; check != nil && !g.host.hasReceivedAppend() && !g.state.IsRollbackSuspected {
 		check.firstCopiedIndex = min(cmp.Or(check.firstCopiedIndex, entries[0].Index), entries[0].Index)
 	}
 	// A vote counts only for the log that it was granted to.
-	c.election.withdrawCandidacy()
-	c.contact.probeTime = 0
-	c.emitEvent(EventEntriesCopied, peer)
+	g.host.withdrawCandidacy()
+	g.host.resendProbes()
+	g.emitEvent(EventEntriesCopied, peer)
 }
 
 // checkCopiedEntries starts recovery if this node had acknowledged, up to match, an entry that it then
 // had to copy. The copy would otherwise hide the rollback, which may have erased votes too.
-func (c *Core) checkCopiedEntries(match Index) {
-	check := c.restart
+func (g *restartGuard) checkCopiedEntries(match Index) {
+	check := g.check
 	if check == nil || check.firstCopiedIndex == 0 {
 		return
 	}
 	if match >= check.firstCopiedIndex {
-		c.beginRecovery()
+		g.host.beginRecovery()
 	}
 	check.firstCopiedIndex = 0
 }

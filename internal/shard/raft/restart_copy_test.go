@@ -8,7 +8,7 @@ import (
 
 // requestCopy returns the answer of holder to a probe in which node 3 requests its missing entries.
 func requestCopy(network *testNetwork, holder NodeID) Message {
-	probe := network.nodes[2].core.newProbe(holder)
+	probe := network.nodes[2].core.restart.newProbe(holder)
 	probe.RequestsEntries = true
 	network.deliverMessage(&Message{Type: MessageProbe, From: 3, To: holder, Term: 1, Probe: probe})
 	return network.nodes[holder-1].core.TakeMessages()[0]

@@ -33,7 +33,7 @@ func TestRestartCheckCoversPeerOutsideTheStoredMembership(t *testing.T) {
 	for _, member := range sampleMembership {
 		core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: 1, ProbeResponse: &ProbeResponse{Nonce: core.nonce, Last: position}})
 	}
-	require.Positive(t, core.getRestartVoteTime(position), "the earliest vote without the answer of the holder")
+	require.Positive(t, core.restart.getRestartVoteTime(position), "the earliest vote without the answer of the holder")
 
 	core.AdvanceTimers(clock.Reading{})
 	var probed []NodeID

@@ -24,6 +24,6 @@ func (c *Core) IsFollowerCounted(peer NodeID) bool {
 
 // canReadmit reports whether the recovery of follower may end. While the leader's state is unconfirmed,
 // a node that has all its data from the leader must not become a second opinion on that state.
-func (c *Core) canReadmit(follower *progress) bool {
-	return follower.isRecovering && c.log.confirmed >= follower.recoveryIndex && c.isStateCurrent()
+func (l *leaderState) canReadmit(follower *progress) bool {
+	return follower.isRecovering && l.log.confirmed >= follower.recoveryIndex && l.canServe()
 }

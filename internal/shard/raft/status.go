@@ -67,7 +67,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		Role: role, Term: c.state.Term, IsRecovering: c.state.IsRecovering,
 		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied, KnownCommit: knownCommit,
-		IsLagging: c.follower.isLagging || c.follower.hasHint || c.isHeartbeatOverdue(),
+		IsLagging: c.follower.isLagging || c.follower.hasHint || c.follower.leader != None && c.outage.isHeartbeatOverdue(),
 	}
 }
 
@@ -81,7 +81,9 @@ func (c *Core) IsLeader() bool { return c.leader != nil }
 func (c *Core) GetSyncedIndex() Index { return c.log.stable }
 
 // GetUnsyncedSize returns the size of the entries that are not on this node's stable storage.
-func (c *Core) GetUnsyncedSize() int { return c.log.measureSize(c.log.stable, c.log.getLastIndex()) }
+func (n *localNode) GetUnsyncedSize() int {
+	return n.log.measureSize(n.log.stable, n.log.getLastIndex())
+}
 
 // GetPeers returns the followers of a leader, ordered by ID.
 func (c *Core) GetPeers() []PeerStatus {
@@ -90,16 +92,16 @@ func (c *Core) GetPeers() []PeerStatus {
 	}
 	var peers []PeerStatus
 	for _, follower := range c.leader.followers {
-		peers = append(peers, c.describePeer(follower))
+		peers = append(peers, c.leader.describePeer(follower))
 	}
 	slices.SortFunc(peers, func(a, b PeerStatus) int { return cmp.Compare(a.ID, b.ID) })
 	return peers
 }
 
-func (c *Core) describePeer(follower *progress) PeerStatus {
+func (l *leaderState) describePeer(follower *progress) PeerStatus {
 	return PeerStatus{
 		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, FeatureVersion: follower.featureVersion, IsRecovering: follower.isRecovering,
-		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower) || c.isStalled(follower), ClockDrift: follower.drift.drift, Generation: c.GetGeneration(follower.id),
+		IsResponsive: l.isResponsive(follower), IsLagging: l.isLagging(follower) || l.isStalled(follower), ClockDrift: follower.drift.drift, Generation: l.GetGeneration(follower.id),
 		RoundTrip: follower.roundTrip,
 	}
 }

@@ -33,7 +33,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 	c.now = now
 	return LeaderView{
 		QuorumSize: c.log.getMembership().CountQuorum(), IsVoter: c.countOwnVote() > 0, CanServe: c.isStateCurrent(),
-		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.scaleToPromise(c.config.Timing.ComputeQuorumTimeout(), c.GetCurrentTimeout()) || c.isClockTooSlow(),
+		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.scaleToPromise(c.config.Timing.ComputeQuorumTimeout(), c.GetCurrentTimeout()) || c.leader.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
 		Pause: c.ping.pauses.getPause(now.Raw), CommitIndex: c.log.commit, IsTakeoverAfterTransfer: c.leader.followsTransfer && c.log.commit < c.leader.firstIndex,
@@ -79,7 +79,7 @@ type VoterView struct {
 // AppendVoterViews appends the other voters that are not recovering. The node must lead.
 func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterView {
 	c.now = now
-	isOwnClockSlow := c.isClockTooSlow()
+	isOwnClockSlow := c.leader.isClockTooSlow()
 	for _, follower := range c.leader.followers {
 		if !follower.isCounted() {
 			continue
@@ -88,12 +88,12 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 		views = append(views, VoterView{
 			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
 			RoundTrip: follower.roundTrip, RoundSendTime: follower.roundSendTime, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
-			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
+			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.leader.isResponsive(follower),
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
-			IsElectable: c.isElectable(follower), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower, false),
-			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
-			IsClockSlow: c.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,
-			ReachesOtherVoterWithinLog: c.reachesOtherVoter(follower, true),
+			IsElectable: c.leader.isElectable(follower), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.leader.reachesOtherVoter(follower, false),
+			IsUpToDate: isWithinLog && c.leader.isResponsive(follower) && !c.leader.isLagging(follower), IsBehindLog: c.leader.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
+			IsClockSlow: c.leader.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,
+			ReachesOtherVoterWithinLog: c.leader.reachesOtherVoter(follower, true),
 		})
 	}
 	return views

@@ -10,30 +10,30 @@ package raft
 func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
 
 // isBlockedBySuspectedRollback reports whether a suspected rollback forbids support for a log that ends at position.
-func (c *Core) isBlockedBySuspectedRollback(position Position) bool {
-	if !c.state.IsRollbackSuspected || c.restart == nil {
+func (g *restartGuard) isBlockedBySuspectedRollback(position Position) bool {
+	if !g.state.IsRollbackSuspected || g.check == nil {
 		return false
 	}
-	membership, suspectedCount := c.log.getMembership(), 0
+	membership, suspectedCount := g.log.getMembership(), 0
 	for _, member := range membership {
-		if member.ID != c.config.ID && !member.IsLearner && !c.restart.answered.containsNode(member.ID) {
+		if member.ID != g.config.ID && !member.IsLearner && !g.check.answered.containsNode(member.ID) {
 			return true
 		}
-		if !member.IsLearner && !c.restart.unsuspected.containsNode(member.ID) {
+		if !member.IsLearner && !g.check.unsuspected.containsNode(member.ID) {
 			suspectedCount++
 		}
 	}
-	return suspectedCount >= membership.CountQuorum() || position.IsBefore(c.restart.best)
+	return suspectedCount >= membership.CountQuorum() || position.IsBefore(g.check.best)
 }
 
 // resolveSuspectedRollback ends the suspicion once the log is as new as every voter's. If a leader exists
 // although some voter does not answer, the node recovers through that leader instead.
-func (c *Core) resolveSuspectedRollback() {
+func (g *restartGuard) resolveSuspectedRollback() {
 	switch {
-	case !c.isBlockedBySuspectedRollback(c.log.getLastPosition()):
-		c.state.IsRollbackSuspected = false
-	case c.isBlockedBySuspectedRollback(c.restart.best) && c.GetLeader() != None && c.now.Raw.Sub(c.restart.start) >= c.config.Timing.ElectionTimeout:
-		c.beginRecovery()
+	case !g.isBlockedBySuspectedRollback(g.log.getLastPosition()):
+		g.state.IsRollbackSuspected = false
+	case g.isBlockedBySuspectedRollback(g.check.best) && g.host.GetLeader() != None && g.now.Raw.Sub(g.check.start) >= g.config.Timing.ElectionTimeout:
+		g.host.beginRecovery()
 	}
 }
 

@@ -30,9 +30,9 @@ type suspension struct {
 	originDeadline *clock.Instant
 }
 
-func (c *Core) isSuspended() bool {
-	state := &c.directory.suspension
-	return len(state.laterEpochs) > 0 || state.originCause != nil || state.leaderEpoch > c.state.Term.GetEpoch()
+func (n *localNode) isSuspended() bool {
+	state := &n.directory.suspension
+	return len(state.laterEpochs) > 0 || state.originCause != nil || state.leaderEpoch > n.state.Term.GetEpoch()
 }
 
 // CheckSuspension returns ErrForeignHistory while this node is suspended.
@@ -84,8 +84,8 @@ func (c *Core) AwaitOrigin() {
 // ConfirmOrigin reports that a node of another shard has this node's origin.
 func (c *Core) ConfirmOrigin() { c.directory.suspension.originDeadline = nil }
 
-func (c *Core) getOriginDeadline() clock.Instant {
-	if deadline := c.directory.suspension.originDeadline; deadline != nil {
+func (n *localNode) getOriginDeadline() clock.Instant {
+	if deadline := n.directory.suspension.originDeadline; deadline != nil {
 		return *deadline
 	}
 	return beginning

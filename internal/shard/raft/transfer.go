@@ -94,7 +94,7 @@ func (c *Core) advanceTransfer() {
 	}
 	if state.isDraining && state.options.ReleasesOnTimeout && c.now.Raw >= state.deadline {
 		c.stepDown(None, EventReleaseForTransfer)
-		c.postponeCampaign()
+		c.election.postponeCampaign()
 		return
 	}
 	target := c.leader.findProgress(state.target)
@@ -104,7 +104,7 @@ func (c *Core) advanceTransfer() {
 	}
 	if !state.isDraining {
 		// A leader that cannot serve has nothing to lose.
-		state.isTargetElectable = state.isTargetElectable || c.isElectable(target) || !c.isStateCurrent()
+		state.isTargetElectable = state.isTargetElectable || c.leader.isElectable(target) || !c.isStateCurrent()
 		isPrepared := state.options.SkipsPreparation ||
 			target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound && state.isTargetElectable
 		if !isPrepared {
@@ -117,21 +117,21 @@ func (c *Core) advanceTransfer() {
 		}
 	}
 	last := c.log.getLastIndex()
-	if !c.isDrained(target) || !state.options.SkipsPreparation && !c.verifyDisks(target) {
+	if !c.leader.isDrained(target) || !state.options.SkipsPreparation && !c.verifyDisks(target) {
 		return
 	}
 	if target.match < last {
 		// One message repeats every unacknowledged entry, so that no earlier loss matters.
 		target.sent = target.match
-		c.sendAppend(target, c.log.getEntriesAfter(target.sent, maxAppendSize))
+		c.leader.sendAppend(target, c.log.getEntriesAfter(target.sent, maxAppendSize))
 	}
 	c.stepDown(target.id, EventReleaseForTransfer)
 }
 
-func (c *Core) isDrained(target *progress) bool {
-	options, last := c.leader.transfer.options, c.log.getLastIndex()
-	if c.log.applied < last && !options.SkipsCommit {
+func (l *leaderState) isDrained(target *progress) bool {
+	options, last := l.transfer.options, l.log.getLastIndex()
+	if l.log.applied < last && !options.SkipsCommit {
 		return false
 	}
-	return target.match == last || options.SkipsAcknowledgement && target.match >= c.log.base.Index && c.log.measureSize(target.match, last) < maxAppendSize
+	return target.match == last || options.SkipsAcknowledgement && target.match >= l.log.base.Index && l.log.measureSize(target.match, last) < maxAppendSize
 }

@@ -32,42 +32,42 @@ func (m deliveryMeter) getSize(now clock.Instant, period time.Duration) int {
 }
 
 // GetWindowPeriod returns the time that a follower needs to acknowledge a fully open window.
-func (c *Core) GetWindowPeriod() time.Duration {
-	return max(c.config.Timing.HeartbeatInterval, minWindowPeriod)
+func (n *localNode) GetWindowPeriod() time.Duration {
+	return max(n.config.Timing.HeartbeatInterval, minWindowPeriod)
 }
 
 // recordDelivery notes that follower has stored size more bytes of entries or of a snapshot.
-func (c *Core) recordDelivery(follower *progress, size int) {
-	follower.delivered = deliveryMeter{size: follower.delivered.getSize(c.now.Raw, c.GetWindowPeriod()) + size, time: c.now.Raw}
-	follower.lastProgress = c.now.Raw
+func (l *leaderState) recordDelivery(follower *progress, size int) {
+	follower.delivered = deliveryMeter{size: follower.delivered.getSize(l.now.Raw, l.GetWindowPeriod()) + size, time: l.now.Raw}
+	follower.lastProgress = l.now.Raw
 }
 
 // computeWindowSize returns how many bytes may await the acknowledgement of follower: one message
 // more than it has acknowledged in the last period. The window thus grows while a round trip is
 // shorter than the period, and a heartbeat waits behind it for about one period on a link of any rate.
-func (c *Core) computeWindowSize(follower *progress) int {
-	return min(maxAppendSize+follower.delivered.getSize(c.now.Raw, c.GetWindowPeriod()), MaxWindowSize)
+func (l *leaderState) computeWindowSize(follower *progress) int {
+	return min(maxAppendSize+follower.delivered.getSize(l.now.Raw, l.GetWindowPeriod()), MaxWindowSize)
 }
 
 // hasWindowSpace reports whether follower may be sent more entries. A new leader has measured no
 // link yet, and the shard waits for its first commit.
-func (c *Core) hasWindowSpace(follower *progress) bool {
+func (l *leaderState) hasWindowSpace(follower *progress) bool {
 	// Compacted entries are still in flight, but their size is unknown.
-	if follower.windowStart < c.log.base.Index {
+	if follower.windowStart < l.log.base.Index {
 		return false
 	}
-	size := c.log.measureSize(follower.windowStart, follower.sent)
-	allowsBurst := c.log.commit < c.leader.firstIndex || !c.isLagging(follower)
-	return allowsBurst && size < burstWindowSize || size < c.computeWindowSize(follower)
+	size := l.log.measureSize(follower.windowStart, follower.sent)
+	allowsBurst := l.log.commit < l.firstIndex || !l.isLagging(follower)
+	return allowsBurst && size < burstWindowSize || size < l.computeWindowSize(follower)
 }
 
 // hasLogSpace reports whether this node may merge entries from a peer.
-func (c *Core) hasLogSpace() bool { return c.GetUnsyncedSize() < maxUnsyncedSize }
+func (n *localNode) hasLogSpace() bool { return n.GetUnsyncedSize() < maxUnsyncedSize }
 
 // GetWindowSize returns how many bytes of a snapshot may await the acknowledgement of peer.
 func (c *Core) GetWindowSize(peer NodeID) int {
 	if follower := c.findFollower(peer); follower != nil {
-		return c.computeWindowSize(follower)
+		return c.leader.computeWindowSize(follower)
 	}
 	return 0
 }

@@ -48,10 +48,10 @@ func TestFollowerBoundsUnsyncedEntries(t *testing.T) {
 					core.acceptEntries(message)
 				case MessageQueryResponse:
 					message.Report = &CommitReport{Previous: last, Committed: next}
-					core.acceptCommitted(message)
+					core.query.acceptCommitted(message)
 				default:
 					message.ProbeResponse = &ProbeResponse{Previous: last, Last: next}
-					core.copyEntries(message)
+					core.restart.copyEntries(message)
 				}
 			}
 			require.InDelta(t, maxUnsyncedSize, core.GetUnsyncedSize(), largeEntrySize)
@@ -71,7 +71,7 @@ func TestFollowerRequestsRefusedEntriesOnlyAfterItsSync(t *testing.T) {
 	leader.findFollower(3).sent = leader.log.getLastIndex()
 	network.runScript("heal all all", "advance 3s")
 	require.Equal(t, leader.log.getLastIndex()-4, follower.core.log.getLastIndex())
-	require.True(t, leader.isResponsive(leader.findFollower(3)))
+	require.True(t, leader.leader.isResponsive(leader.findFollower(3)))
 	require.Zero(t, leader.findFollower(3).rewindRound)
 
 	follower.isDiskStalled = false
