@@ -31,7 +31,8 @@ Before init or adopt, or with --offline, only that file changes: copy it to each
 		return func(_ directory, name string, _ security.Role) security.UserEdit { return newEdit(name) }
 	}
 	command.AddCommand(
-		newUserEditCommand("add NAME ROLE", "Create a user and its secret", 2, true, directory.NewUserAddition),
+		newUserAddCommand(),
+		newUserRulesCommand(),
 		newUserEditCommand("set-role NAME ROLE", "Change a role, also for open connections", 2, false,
 			func(_ directory, name string, role security.Role) security.UserEdit {
 				return security.NewRoleChange(name, role)
@@ -139,9 +140,9 @@ func newUserListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		table := newTable(command.OutOrStdout(), "USER\tROLE\tSECRETS")
+		table := newTable(command.OutOrStdout(), "USER\tROLE\tSECRETS\tRULES")
 		for _, user := range users.ListUsers() {
-			fmt.Fprintf(table, "%s\t%s\t%d\n", user.Name, user.Role, len(user.SecretHashes))
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", user.Name, user.Role, len(user.SecretHashes), formatRules(user.Rules))
 		}
 		return table.Flush()
 	})

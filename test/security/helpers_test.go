@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -77,7 +78,13 @@ func (c *securedCluster) readLogs() string {
 		require.NoError(c.t, err)
 		logs += string(data)
 	}
-	return logs
+	return logs + c.readAuditLog("refusals") + c.readAuditLog("commands")
+}
+
+// readAuditLog returns "" before the first record.
+func (c *securedCluster) readAuditLog(kind string) string {
+	data, _ := os.ReadFile(filepath.Join(string(c.Directory), "logs", "audit-"+kind+".log"))
+	return string(data)
 }
 
 func dialTCP(t *testing.T, address string) net.Conn {
@@ -99,7 +106,12 @@ type session struct {
 // openSession authenticates as user, unless that is empty.
 func (c *securedCluster) openSession(node topology.Node, user string) *session {
 	c.t.Helper()
-	s := &session{t: c.t, socket: tls.Client(dialTCP(c.t, node.GetClientAddress()), c.readCredentials("admin").TLS)}
+	return c.openSessionAt(node.GetClientAddress(), user)
+}
+
+func (c *securedCluster) openSessionAt(address, user string) *session {
+	c.t.Helper()
+	s := &session{t: c.t, socket: tls.Client(dialTCP(c.t, address), c.readCredentials("admin").TLS)}
 	if user != "" {
 		s.expectReplies("AUTH "+user+" "+c.readCredentials(user).Secret, "OK")
 	}

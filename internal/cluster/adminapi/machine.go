@@ -61,6 +61,8 @@ type GatewayReport struct {
 	// ShardCount is 0 until the gateway has a slot map.
 	ShardCount int               `json:"shard_count"`
 	Counters   map[string]uint64 `json:"counters"`
+	// Users is the security.Status.Users that all event loops enforce, or empty.
+	Users string `json:"users,omitempty"`
 }
 
 // DiskSpace describes a file system. It is zero if unknown.

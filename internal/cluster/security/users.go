@@ -34,6 +34,8 @@ func HashSecret(secret []byte) SecretHash { return sha256.Sum256(secret) }
 type User struct {
 	Name string
 	Role Role
+	// Rules, unless nil, reduces the permissions of Role.
+	Rules *Rules
 	// SecretHashes holds the accepted secrets, the newest first.
 	SecretHashes []SecretHash
 }
@@ -60,6 +62,12 @@ func (u *Users) FindRole(name string, hash SecretHash) Role {
 	return user.Role
 }
 
+// GetRules returns nil for an unrestricted or unknown user.
+func (u *Users) GetRules(name string) *Rules { return u.byName[name].Rules }
+
+// FilterName returns "" unless a user has name. Any other name may be a misplaced secret, and must not be logged.
+func (u *Users) FilterName(name string) string { return u.byName[name].Name }
+
 // ListUsers returns the users in the order of their names.
 func (u *Users) ListUsers() []User {
 	var users []User
@@ -77,6 +85,7 @@ type usersFile struct {
 	Users     []struct {
 		Name         string   `toml:"name"`
 		Role         string   `toml:"role"`
+		Rules        []string `toml:"allow"`
 		SecretHashes []string `toml:"secret_sha256"`
 	} `toml:"user"`
 }
@@ -112,17 +121,21 @@ func ParseUsers(data []byte) (*Users, error) {
 	}
 	users := &Users{byName: map[string]User{}, revision: file.Revision}
 	for index, table := range file.Users {
-		if err := users.addParsedUser(table.Name, table.Role, table.SecretHashes); err != nil {
+		if err := users.addParsedUser(table.Name, table.Role, table.Rules, table.SecretHashes); err != nil {
 			return nil, fmt.Errorf("[[user]] table %d: %w", index+1, err)
 		}
 	}
 	return users, users.validateUsers()
 }
 
-func (u *Users) addParsedUser(name, roleName string, hashes []string) error {
+func (u *Users) addParsedUser(name, roleName string, ruleTexts, hashes []string) error {
 	role, err := ParseRole(roleName)
-	if err := errors.Join(checkName("user", name), err); err != nil {
+	rules, rulesErr := ParseRules(ruleTexts)
+	if err := errors.Join(checkName("user", name), err, rulesErr); err != nil {
 		return err
+	}
+	if ruleTexts != nil && rules == nil {
+		return errors.New("allow is empty: omit it to allow all commands of the role")
 	}
 	if _, found := u.byName[name]; found {
 		return fmt.Errorf("another user has the name %q", name)
@@ -130,7 +143,7 @@ func (u *Users) addParsedUser(name, roleName string, hashes []string) error {
 	if len(hashes) < 1 || len(hashes) > maxSecretCount {
 		return fmt.Errorf("secret_sha256 has %d elements, expected 1 to %d", len(hashes), maxSecretCount)
 	}
-	user := User{Name: name, Role: role}
+	user := User{Name: name, Role: role, Rules: rules}
 	for _, text := range hashes {
 		hash, err := hex.DecodeString(text)
 		if err != nil || len(hash) != sha256.Size {
@@ -149,6 +162,15 @@ func (u *Users) validateUsers() error {
 	if !slices.ContainsFunc(u.ListUsers(), func(user User) bool { return user.Role == RoleAdmin }) {
 		return fmt.Errorf("at least one user must have the role %s", RoleAdmin)
 	}
+	for _, user := range u.byName {
+		if user.Role == RoleAdmin && user.Rules != nil {
+			return fmt.Errorf("user %q cannot have rules and the role %s, with which it could remove them", user.Name, RoleAdmin)
+		}
+	}
+	// The reserve is for the revision.
+	if size, maxSize := len(u.Format()), credentials.MaxFileSize-64; size > maxSize && !u.IsShared() || size > credentials.MaxFileSize {
+		return fmt.Errorf("the users and their rules have %d bytes, the maximum is %d", size, maxSize)
+	}
 	return nil
 }
 
@@ -160,7 +182,16 @@ func (u *Users) Format() []byte {
 		data = fmt.Appendf(data, "revision = %d\n", u.revision)
 	}
 	for _, user := range u.ListUsers() {
-		data = fmt.Appendf(data, "\n[[user]]\nname = %q\nrole = %q\nsecret_sha256 = [\n", user.Name, user.Role)
+		data = fmt.Appendf(data, "\n[[user]]\nname = %q\nrole = %q\n", user.Name, user.Role)
+		// The rules precede the secrets, so that a partly copied file is invalid instead of unrestricted.
+		if user.Rules != nil {
+			data = append(data, "allow = [\n"...)
+			for _, rule := range user.Rules.ListRules() {
+				data = fmt.Appendf(data, "  %q,\n", rule)
+			}
+			data = append(data, "]\n"...)
+		}
+		data = append(data, "secret_sha256 = [\n"...)
 		for _, hash := range user.SecretHashes {
 			data = fmt.Appendf(data, "  \"%x\",\n", hash)
 		}

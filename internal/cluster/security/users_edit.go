@@ -48,6 +48,14 @@ func NewRoleChange(name string, role Role) UserEdit {
 	})
 }
 
+// NewRulesChange replaces the rules of a user. nil removes them.
+func NewRulesChange(name string, rules *Rules) UserEdit {
+	return newUserChange(name, func(user *User) error {
+		user.Rules = rules
+		return nil
+	})
+}
+
 // NewSecretRotation writes a new secret to GetSecretFile(name). The previous one is valid until NewSecretRevocation.
 func (d Directory) NewSecretRotation(name string) UserEdit {
 	return newUserChange(name, func(user *User) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
@@ -20,13 +21,18 @@ func (g *gateway) serveSupervisor(ctx context.Context) {
 	var faults faultapi.GatewayFaults
 	for {
 		var report adminapi.GatewayReport
+		var usersDigests []string
 		for _, w := range g.workers {
 			if w.loop.Call(ctx, func() {
 				w.loop.SetClientsCut(faults.IsCut)
 				w.loopLag, report = faults.LoopLag, g.newReport(w)
+				usersDigests = append(usersDigests, w.server.GetUsersDigest())
 			}) != nil {
 				return
 			}
+		}
+		if len(slices.Compact(usersDigests)) == 1 {
+			report.Users = usersDigests[0]
 		}
 		if g.addServiceReport(ctx, faults, &report) != nil || encoder.Encode(report) != nil {
 			return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/auditlog"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
@@ -39,10 +40,10 @@ var (
 
 // admissionState is the state of a secured server.
 type admissionState struct {
-	pending                         *admission.HandshakeScheduler[*connection]
-	handshakeTimer                  *eventloop.Timer
-	throttle                        admission.Throttle
-	authenticationLog, handshakeLog admission.RefusalLog
+	pending        *admission.HandshakeScheduler[*connection]
+	handshakeTimer *eventloop.Timer
+	throttle       admission.Throttle
+	handshakeLog   admission.RefusalLog
 	// authenticated holds the open connections that have logged in, and unverified those to check against changed users.
 	authenticated map[*connection]struct{}
 	unverified    []*connection
@@ -67,9 +68,12 @@ func (s *Server) SetSecurity(state *security.State) {
 	if s.admission == nil {
 		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit), authenticated: map[*connection]struct{}{}}
 	}
-	s.certificates, s.users = state.Certificates, state.Users
+	s.certificates, s.users, s.usersDigest = state.Certificates, state.Users, state.Status.Users
 	s.admission.unverified = slices.Collect(maps.Keys(s.admission.authenticated))
 }
+
+// GetUsersDigest returns the security.Status.Users of the last SetSecurity, or "".
+func (s *Server) GetUsersDigest() string { return s.usersDigest }
 
 func (s *Server) hasUnverifiedLogins() bool {
 	return s.admission != nil && len(s.admission.unverified) > 0
@@ -90,7 +94,7 @@ func (s *Server) verifyLogins() {
 // requireAuthentication removes the connection's role, and starts its deadline.
 func (c *connection) requireAuthentication() {
 	loop := c.socket.GetLoop()
-	c.role, c.users, c.login = roleConnect, nil, login{}
+	c.role, c.rules, c.users, c.login, c.announcedUser = roleConnect, nil, nil, login{}, ""
 	c.pending = &pendingState{
 		deadlineTimer: loop.NewTimer(func() { c.closePending(fmt.Sprintf("no AUTH within %v", AuthenticationTimeout)) }),
 		throttleTimer: loop.NewTimer(c.socket.ResumeInput),
@@ -137,8 +141,10 @@ func (c *connection) refreshRole() bool {
 	if c.pending != nil {
 		return c.authenticateGateway()
 	}
-	c.users, c.role = c.server.users, c.findRole(c.login)
-	c.isEnding = c.role == roleConnect
+	c.users, c.role, c.rules = c.server.users, c.findRole(c.login), c.server.users.GetRules(c.login.user)
+	if c.isEnding = c.role == roleConnect; c.streamRead != nil && !c.mayReadFeed() {
+		c.closeAfterReplies()
+	}
 	return !c.isEnding
 }
 
@@ -173,15 +179,8 @@ func (c *connection) checkAuthenticated(command *command) error {
 	if c.pending == nil || command != nil && command.isAllowedUnauthenticated {
 		return nil
 	}
+	c.recordRefusal(command, errNotAuthenticated)
 	return errNotAuthenticated
-}
-
-func (c *connection) checkRole(command *command, name []byte) error {
-	if c.role.Includes(command.role) || command.role == roleFeed && c.login == gatewayLogin {
-		return nil
-	}
-	c.server.counters.ForbiddenRequests++
-	return codedError(fmt.Sprintf("NOPERM command %s needs the role %s, but user %s has the role %s", quoteArgument(name), command.role, c.login.user, c.role))
 }
 
 func answerAuth(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
@@ -206,8 +205,7 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 		address := c.socket.GetRemoteAddress()
 		s.counters.FailedAuthentications++
 		s.admission.throttle.RecordFailure(address.Addr(), time.Now())
-		// Without the user name, which may be a misplaced secret.
-		s.admission.authenticationLog.LogRefusal(s.settings.Logger, "client authentication failed", "address", address)
+		s.auditLog.RecordRefusal(auditlog.Request{User: s.users.FilterName(user), Address: address.String(), Name: "auth"}, "client authentication failed")
 		c.isEnding = c.pending == nil // An authenticated connection is not throttled, so it gets one guess.
 		return errWrongSecret
 	}
@@ -223,7 +221,7 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 
 func (c *connection) finishLogin(accepted login, role role) {
 	c.endAuthentication()
-	c.role, c.users, c.login = role, c.server.users, accepted
+	c.role, c.rules, c.users, c.login, c.announcedUser = role, c.server.users.GetRules(accepted.user), c.server.users, accepted, ""
 	c.server.admission.authenticated[c] = struct{}{}
 	if c.node != nil && accepted != gatewayLogin {
 		c.node.SetUser(accepted.user)

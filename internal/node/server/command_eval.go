@@ -81,6 +81,7 @@ func (c *connection) queueProgram(request *DataRequest, program *scriptProgram) 
 	case len(c.node.server.slots) > 0:
 		request.Slot = c.node.server.slots[0].First
 	}
+	c.restrictProgram(request)
 	return c.session.QueueRequest(request)
 }
 

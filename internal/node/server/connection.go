@@ -28,11 +28,14 @@ type connection struct {
 	// pinnedIncarnation is the reply to the last CLIENT INCARNATION, or empty.
 	pinnedIncarnation string
 
-	// role is valid while users equals the server's. Both are nil unless the cluster is secured.
+	// role and rules are valid while users equals the server's. Both are nil unless the cluster is secured.
 	users   *security.Users
 	role    role
+	rules   *security.Rules
 	login   login
 	pending *pendingState
+	// announcedUser is the result of the last ASUSER, or empty.
+	announcedUser string
 
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.

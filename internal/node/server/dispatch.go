@@ -73,13 +73,15 @@ func (c *connection) authorizeCommand(found *command, arguments [][]byte) (*comm
 	if command.isInternal && c.node == nil {
 		return nil, nil, fmt.Errorf("only a node accepts the command '%s'", command.name)
 	}
-	if err := c.checkRole(command, arguments[0]); err != nil {
+	if err := c.checkAccess(command, arguments); err != nil {
 		return nil, nil, err
 	}
 	if command.callsFunction {
-		return resolveFunction(command, arguments)
+		if command, arguments, err = resolveFunction(command, arguments); err == nil {
+			err = c.checkAccess(command, arguments)
+		}
 	}
-	return command, arguments, nil
+	return command, arguments, err
 }
 
 // cloneArguments returns a copy whose elements share one allocation.

@@ -25,6 +25,7 @@ func runAsUser(c *connection, arguments [][]byte) error {
 	if c.login != gatewayLogin && c.login.user != "" {
 		user = c.login.user + "/" + user
 	}
+	c.announcedUser = user
 	c.node.SetUser(user)
 	return nil
 }

@@ -56,6 +56,9 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 			state.PrefetchKeys(batch.keys[:requestCount])
 		}
 		for index, key := range batch.keys[:requestCount] {
+			if c.rules != nil && !commandsByName["get"].permission.allowsKey(c.rules, key) {
+				return output, consumed, readCount
+			}
 			value, keyType := state.GetTypedValue(key)
 			if keyType == kv.TypeHash || len(output) >= maxOutputSize || !s.servesKey(state, key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount

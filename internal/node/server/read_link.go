@@ -53,7 +53,11 @@ func (c *connection) parseFrames(input []byte) (consumed int) {
 			break
 		}
 		consumed += size
-		c.link.HandleRequest(&c.link.request)
+		if request := &c.link.request; c.rules == nil || c.allowsFrame(request) {
+			c.link.HandleRequest(request)
+		} else { // The client then asks the node, which refuses the request and records that.
+			c.socket.Output = readlink.AppendReply(c.socket.Output, &readlink.Reply{Tag: request.Tag, Status: readlink.StatusDeclined})
+		}
 	}
 	return consumed
 }

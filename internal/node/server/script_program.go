@@ -24,6 +24,7 @@ type scriptProgram struct {
 	runners       *scriptRunners
 	version       resp.Version
 	clientName    string
+	access        *scriptAccess
 	steps         []programStep
 	isTransaction bool
 	watches       []kv.Watch
@@ -90,7 +91,7 @@ func (p *scriptProgram) Run(workspace *kv.Workspace, isInline bool) session.Prog
 	if runner.engine == nil {
 		runner.engine = script.NewEngine()
 	}
-	runner.workspace = workspace
+	runner.workspace, runner.access = workspace, p.access
 	runner.engine.ResetBudget(limits)
 	reply, err := p.runSteps(runner)
 	elapsed := runner.engine.GetElapsedTime()
@@ -158,9 +159,11 @@ type scriptRunner struct {
 	engine    *script.Engine
 	workspace *kv.Workspace
 	step      *programStep
+	access    *scriptAccess
 	// Scratch space of one command.
-	write kv.Command
-	read  session.Request
+	write       kv.Command
+	read        session.Request
+	ruleChecker ruleChecker
 }
 
 func (r *scriptRunner) runStep(output []byte, step *programStep, version resp.Version) []byte {
@@ -228,6 +231,9 @@ func (r *scriptRunner) authorizeCommand(arguments [][]byte) (*command, error) {
 	}
 	if command.role > r.step.command.role {
 		return nil, errReadOnlyScript
+	}
+	if err := r.access.checkCall(&r.ruleChecker, command, arguments); err != nil {
+		return nil, err
 	}
 	r.write.Keys, err = command.keys.appendKeys(r.write.Keys[:0], arguments)
 	for _, key := range r.write.Keys {

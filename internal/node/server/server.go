@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/auditlog"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -55,6 +56,11 @@ type Server struct {
 	users        *security.Users
 	admission    *admissionState
 
+	usersDigest string
+	auditLog    *auditlog.Log
+	// parsedRules caches the first argument of RESTRICT.
+	parsedRules map[string]*security.Rules
+
 	pendingLimit int
 	refused      *admission.PendingSet[*eventloop.Conn]
 	evictionLog  admission.RefusalLog
@@ -78,10 +84,12 @@ type Server struct {
 	iteration uint64
 
 	// Scratch space, valid while one request is parsed.
-	arguments [][]byte
-	write     kv.Command
-	request   DataRequest
-	reply     []byte
+	arguments      [][]byte
+	write          kv.Command
+	request        DataRequest
+	reply          []byte
+	ruleChecker    ruleChecker
+	forwardedRules *security.Rules
 }
 
 // NewServer returns a Server without connections.
@@ -94,6 +102,7 @@ func NewServer(backend Backend, settings Settings) *Server {
 	return &Server{
 		backend: backend, settings: settings, startTime: time.Now(), connections: map[*connection]struct{}{},
 		pendingLimit: pendingLimit, refused: admission.NewPendingSet[*eventloop.Conn](pendingLimit),
+		auditLog:  auditlog.NewLog(settings.Logger),
 		iteration: 1, // A new connection has no quota for it yet.
 	}
 }

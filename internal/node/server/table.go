@@ -69,6 +69,8 @@ type command struct {
 
 	// execution is the result of describeExecution.
 	execution session.Command
+	// permission is set by assignPermissions.
+	permission permission
 }
 
 func (c *command) describeExecution() session.Command {
@@ -156,6 +158,7 @@ func init() {
 		{name: "unwatch", arity: 1, answer: answerUnwatch},
 		{name: "revision", arity: -2, role: roleRead, keys: allKeys, read: readRevisions, readsOnlyValues: true, isInternal: true},
 		{name: "asuser", arity: 2, role: roleRead, run: runAsUser, isInternal: true},
+		{name: restrictName, arity: -4, role: roleRead, run: runRestricted, isInternal: true},
 		{name: "execbatch", arity: -2, role: roleRead, run: runBatch, isInternal: true},
 		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo, describesNode: true},
 		{name: "client", arity: -2, subcommands: []command{
@@ -195,6 +198,7 @@ func init() {
 	commands = slices.Concat(commands, listStringCommands(), listHashCommands(), listEvalCommands(), listScriptCommands())
 	for index := range commands {
 		commands[index].execution = commands[index].describeExecution()
+		commands[index].assignPermissions(commands[index].name)
 		commandsByName[commands[index].name] = &commands[index]
 	}
 }

@@ -24,6 +24,11 @@ func (c *connection) queueBatch(arguments [][]byte, filter session.ReplyFilter) 
 		pair := cloneArguments(arguments[index : index+2])
 		batch.transaction.AddWatch(kv.Watch{Key: pair[0], Revision: pair[1]})
 	}
+	if c.rules != nil && len(batch.Keys) > 0 {
+		if err := c.checkAccess(commandsByName["revision"], append([][]byte{[]byte("watch")}, batch.Keys...)); err != nil {
+			return err
+		}
+	}
 	if err := visitBatchSteps(arguments[1], func(step [][]byte) error { return c.addBatchStep(&batch, step) }); err != nil {
 		return err
 	}

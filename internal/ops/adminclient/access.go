@@ -6,9 +6,11 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/auditlog"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
@@ -69,7 +71,15 @@ func (c *Client) GetSecurityStatus(ctx context.Context, node topology.Node) (sec
 	return status, err
 }
 
-type tlsConfigKey struct{}
+type (
+	tlsConfigKey   struct{}
+	commandLineKey struct{}
+)
+
+// WithCommandLine makes the requests of ctx state commandLine for the audit log.
+func WithCommandLine(ctx context.Context, commandLine string) context.Context {
+	return context.WithValue(ctx, commandLineKey{}, url.QueryEscape(auditlog.TruncateText(commandLine)))
+}
 
 // secureRequest adds the credentials. They are sent only to the holder of the certificate of node's machine.
 func (c *Client) secureRequest(request *http.Request, node topology.Node) (*http.Request, error) {
@@ -83,6 +93,9 @@ func (c *Client) secureRequest(request *http.Request, node topology.Node) (*http
 	request.URL.Scheme = "https"
 	if current.Secret != "" {
 		request.SetBasicAuth(current.User, current.Secret)
+		if commandLine, isSet := request.Context().Value(commandLineKey{}).(string); isSet {
+			request.Header.Set(auditlog.CommandHeader, commandLine)
+		}
 	}
 	config := current.ConfigureTLS(node.GetAdminAddress())
 	security.RequireIdentity(config, c.cluster.ID, node.Machine)

@@ -14,8 +14,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
-// usersTimeout bounds the wait for running nodes to apply new users.
+// usersTimeout bounds the wait for running nodes, and then that for running gateways, to apply new users.
 const usersTimeout = 3 * time.Second
+
+var errOtherUsers = errors.New("it has other users")
 
 // EditUsers applies edit to the cluster's users, and returns the result and the machines that have not confirmed it.
 func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result *security.Users, outdatedMachines []string, err error) {
@@ -53,7 +55,8 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	}); err != nil {
 		return nil, nil, err
 	}
-	return result, store.GetClient().waitForUsers(ctx, result), nil
+	outdatedMachines = store.GetClient().waitForNodeUsers(ctx, result)
+	return result, store.GetClient().waitForGatewayUsers(ctx, result, outdatedMachines), nil
 }
 
 // FindUsersInEffect prefers the operator's file to users that a command has shared only if it was edited later, and a node uses it.
@@ -77,7 +80,7 @@ func (c *Client) FindUsersInEffect(ctx context.Context, document *configuration.
 	return stored, nil
 }
 
-func (c *Client) waitForUsers(ctx context.Context, users *security.Users) (outdatedMachines []string) {
+func (c *Client) waitForNodeUsers(ctx context.Context, users *security.Users) (outdatedMachines []string) {
 	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
 	silent, _ := c.OfferDocument(ctx, nodes, c.document)
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
@@ -88,7 +91,7 @@ func (c *Client) waitForUsers(ctx context.Context, users *security.Users) (outda
 		err := RetryUntilSuccess(ctx, func() error {
 			status, err := c.GetSecurityStatus(ctx, node)
 			if err == nil && status.Users != digest {
-				return errors.New("it has other users")
+				return errOtherUsers
 			} else if slices.Contains(silent, node) {
 				return MarkPermanent(err)
 			}
@@ -103,4 +106,30 @@ func (c *Client) waitForUsers(ctx context.Context, users *security.Users) (outda
 		return nil
 	})
 	return slices.Compact(slices.Sorted(slices.Values(outdatedMachines)))
+}
+
+// waitForGatewayUsers returns skippedMachines and the other machines whose gateway has not confirmed users.
+func (c *Client) waitForGatewayUsers(ctx context.Context, users *security.Users, skippedMachines []string) (outdatedMachines []string) {
+	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
+	defer cancel()
+	names, digest := c.cluster.GetMachineNames(), users.ComputeDigest()
+	outdatedMachines = make([]string, len(names))
+	var queries sync.WaitGroup
+	for index, name := range names {
+		queries.Go(func() {
+			if slices.Contains(skippedMachines, name) || RetryUntilSuccess(ctx, func() error { return c.checkGatewayUsers(ctx, name, digest) }) != nil {
+				outdatedMachines[index] = name
+			}
+		})
+	}
+	queries.Wait()
+	return slices.DeleteFunc(outdatedMachines, func(name string) bool { return name == "" })
+}
+
+func (c *Client) checkGatewayUsers(ctx context.Context, machineName, digest string) error {
+	status, err := c.GetGatewayStatus(ctx, machineName)
+	if status != nil && (status.Report == nil || status.Report.Users != digest) {
+		return errOtherUsers
+	}
+	return err
 }

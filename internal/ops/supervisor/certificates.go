@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
@@ -37,5 +38,6 @@ func (s *supervisor) openGuard(ctx context.Context, cluster *topology.Cluster, n
 	logger := s.Logger.With("machine", node.Machine)
 	s.Directory.GetDocumentCache().ShareUsers(ctx, store, logger)
 	go store.WatchFiles(ctx, logger, func() {})
-	return httpguard.New(store, logger), nil
+	auditHandler := slog.NewTextHandler(auditWriter(s.Directory.joinPath(logDirectoryName)), nil)
+	return httpguard.New(store, slog.New(slog.NewMultiHandler(logger.Handler(), auditHandler))), nil
 }
