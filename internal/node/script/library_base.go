@@ -1,6 +1,7 @@
 package script
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 
@@ -11,8 +12,8 @@ import (
 func (e *Engine) buildBaseLibrary(state *lua.LState) *lua.LTable {
 	return copyFunctions(state, newLibrary(state, map[string]lua.LGFunction{
 		"pcall": e.callProtected, "xpcall": e.callWithHandler, "rawset": e.setRawField, "setmetatable": e.setMetatable,
-		"tonumber": convertArgumentToNumber, "tostring": convertArgumentToString, "unpack": e.unpackList,
-	}), lua.OpenBase, "_VERSION", "assert", "error", "getmetatable", "ipairs", "next", "pairs", "rawequal", "rawget", "select", "type")
+		"tonumber": convertArgumentToNumber, "tostring": convertArgumentToString, "unpack": e.unpackList, "assert": assertValue,
+	}), lua.OpenBase, "_VERSION", "error", "getmetatable", "ipairs", "next", "pairs", "rawequal", "rawget", "select", "type")
 }
 
 // runProtected calls the first value of the stack with the others. It leaves true and the results, or false and the error.
@@ -91,17 +92,44 @@ func convertArgumentToNumber(state *lua.LState) int {
 	if base := checkOptionalInteger(state, 2, 10); base < 2 || base > 36 {
 		state.ArgError(2, "base out of range")
 	} else if base != 10 {
-		text := strings.TrimSpace(checkString(state, 1))
-		if base == 16 {
-			text = strings.TrimPrefix(text, "0x")
-		}
-		integer, err := strconv.ParseUint(text, base, 64)
-		number, isNumber = lua.LNumber(integer), err == nil
+		number, isNumber = parseUnsigned(checkString(state, 1), base)
 	}
 	if !isNumber {
 		return pushValue(state, lua.LNil)
 	}
 	return pushValue(state, number)
+}
+
+// parseUnsigned is strtoul of C: a minus sign negates modulo 2^64, and an overflow gives the maximum.
+func parseUnsigned(text string, base int) (number lua.LNumber, isValid bool) {
+	text, isNegative := strings.CutPrefix(strings.TrimSpace(text), "-")
+	if !isNegative {
+		text = strings.TrimPrefix(text, "+")
+	}
+	if base == 16 && (strings.HasPrefix(text, "0x") || strings.HasPrefix(text, "0X")) {
+		text = text[len("0x"):]
+	}
+	integer, err := strconv.ParseUint(text, base, 64)
+	if isNegative && err == nil {
+		integer = -integer
+	}
+	return lua.LNumber(integer), err == nil || errors.Is(err, strconv.ErrRange)
+}
+
+// assertValue replaces the library's assert, which refuses a number as the message, and always adds a position.
+func assertValue(state *lua.LState) int {
+	if lua.LVAsBool(state.CheckAny(1)) {
+		return state.GetTop()
+	}
+	message := "assertion failed!"
+	if state.Get(2) != lua.LNil {
+		message = checkString(state, 2)
+	}
+	if position := state.Where(1); strings.HasPrefix(position, chunkName) {
+		message = position + " " + message
+	}
+	state.Error(lua.LString(message), 0)
+	return 0
 }
 
 func convertArgumentToString(state *lua.LState) int {

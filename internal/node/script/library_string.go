@@ -137,9 +137,9 @@ func (d *directive) formatArgument(state *lua.LState, index int) string {
 	case 'd', 'i':
 		return d.formatNumber('d', int64(checkNumber(state, index)))
 	case 'u':
-		return d.formatNumber('d', uint64(int64(checkNumber(state, index))))
+		return d.formatUnsigned('d', uint64(int64(checkNumber(state, index))))
 	case 'o', 'x', 'X':
-		return d.formatNumber(d.verb, uint64(int64(checkNumber(state, index))))
+		return d.formatUnsigned(d.verb, uint64(int64(checkNumber(state, index))))
 	case 'e', 'E', 'f', 'g', 'G':
 		number := checkNumber(state, index)
 		if math.IsInf(number, 0) || math.IsNaN(number) {
@@ -160,6 +160,17 @@ func (d *directive) formatArgument(state *lua.LState, index int) string {
 	}
 	state.RaiseError("invalid option '%%%c' to 'format'", d.verb)
 	return ""
+}
+
+// formatUnsigned omits a sign, and the prefix of a hexadecimal 0, as C does and fmt does not.
+func (d *directive) formatUnsigned(verb byte, number uint64) string {
+	d.flags = strings.Map(func(flag rune) rune {
+		if flag == '+' || flag == ' ' || flag == '#' && number == 0 {
+			return -1
+		}
+		return flag
+	}, d.flags)
+	return d.formatNumber(verb, number)
 }
 
 func (d *directive) formatNumber(verb byte, number any) string {
