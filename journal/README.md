@@ -128,9 +128,11 @@ Each entry records one decision: the problem, the options with their measurement
 - [Where membership lives, and how a change reaches everyone](membership.md)
 - [Supervising up to 1,280 processes](supervisor.md)
 - [Authentication](authentication.md)
+- [Access by command and key prefix](access-rules.md)
+- [The audit log](audit-log.md)
 - [Backup and restore](backup.md)
 - [Metrics and the status page](monitoring.md)
-- [The Debian package](packaging.md)
+- [The Debian package and Kubernetes](packaging.md)
 - [Supervising the gateway](gateway-supervision.md)
 - [Zones](zones.md)
 - [One definition of health](health.md)

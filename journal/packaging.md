@@ -1,4 +1,4 @@
-# The Debian package
+# The Debian package and Kubernetes
 
 **Problem.** Ordinary packaging habits can stop this cluster. A node takes changed file attributes for a restored copy and
 recovers (copy-detection.md), and configuration management upgrades many machines in the same minute.
@@ -22,3 +22,19 @@ clone) on 3, and from a clone on 2. lintian 2.116 reports no error or warning, w
 
 **Not checked.** The test machine does not boot with systemd, so the unit has passed `systemd-analyze verify` but has never
 been started by it. The arm64 files were built and not run.
+
+## Kubernetes
+
+| Habit | Why not | Instead |
+|---|---|---|
+| The default `fsGroupChangePolicy` | Emulated: after all pods were killed, the cluster did not become ready within the 35 s allowed | `OnRootMismatch` |
+| DNS records for ready pods only, and an ordered start | No pod is ready before a majority runs | `publishNotReadyAddresses` and `Parallel` |
+| An `emptyDir` for `/dev/shm` | `fsGroup` can make it group-writable, and the lock tokens are then ignored | The pod's own |
+| A Job for `init` | Run again on lost volumes, it would serve an empty cluster | A command in an admin pod |
+| An image `FROM scratch` | `kubectl cp` of a file to import needs tar | Debian's slim image |
+| One claim for each pod | A restored snapshot would bring its identity file along | A second claim |
+| The admin's Secret as its security directory | `leasekv user add` writes a secret there | A copy in the pod |
+
+Only the first row was tried, on commit 8973abf; the others are reasoned. No container engine was available, so `tools/kubernetes` runs the manifests' commands in namespaces.
+Its first version skipped every existing volume under `OnRootMismatch`. It now compares the group and mode of the root, as the kubelet's source does, so it would notice if leasekv changed them.
+kube-apiserver and kube-controller-manager 1.34.3 ran once without a kubelet, and created five pods and ten claims without a warning.
