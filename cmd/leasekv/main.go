@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/sys/logqueue"
 )
@@ -90,7 +91,7 @@ func executeRootCommand(ctx context.Context) (exitStatus int) {
 		defer output.WaitUntilEmpty(logFlushTimeout)
 		root.SetErr(output)
 	}
-	err := root.ExecuteContext(ctx)
+	err := root.ExecuteContext(adminclient.WithCommandLine(ctx, describeCommandLine(os.Args[1:])))
 	if err == nil {
 		return 0
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/auditlog"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -33,9 +34,10 @@ var errNotAuthenticated = errors.New("the user or the secret is missing or wrong
 
 // Guard protects one server. It is safe for concurrent use.
 type Guard struct {
-	store                        *security.Store
-	logger                       *slog.Logger
-	authenticationLog, serverLog admission.RefusalLog
+	store     *security.Store
+	logger    *slog.Logger
+	auditLog  *auditlog.Log
+	serverLog admission.RefusalLog
 	// handshakeSlot is a semaphore of capacity 1.
 	handshakeSlot chan struct{}
 
@@ -52,7 +54,7 @@ type connectionKey struct{}
 // New returns a Guard that uses the current state of store for each handshake and request.
 func New(store *security.Store, logger *slog.Logger) *Guard {
 	return &Guard{
-		store: store, logger: logger, handshakeSlot: make(chan struct{}, 1),
+		store: store, logger: logger, auditLog: auditlog.NewLog(logger), handshakeSlot: make(chan struct{}, 1),
 		pending: admission.NewPendingSet[net.Conn](MaxPendingCount), authenticated: map[net.Conn]bool{}, cancelFunctions: map[net.Conn]context.CancelFunc{},
 	}
 }
@@ -84,8 +86,9 @@ func (g *Guard) beginHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 }
 
 // AuthorizeRequest returns the status code and the cause of a refusal, unless the sender has the required
-// role. With security.RoleNone it accepts every request. It sets response headers, and writes no body.
+// role. With security.RoleNone it accepts every request. It sets response headers and writes the audit log, but no body.
 func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, required security.Role) (statusCode int, err error) {
+	defer func() { g.recordRequest(request, required, err) }()
 	header.Set("Connection", "close") // Otherwise further requests would extend the deadline.
 	if required == security.RoleNone {
 		return http.StatusOK, nil
@@ -101,6 +104,11 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 	}
 	header.Del("Connection")
 	return http.StatusOK, nil
+}
+
+// HasRole reports whether the sender of a request that AuthorizeRequest has accepted also has the required role.
+func (g *Guard) HasRole(request *http.Request, required security.Role) bool {
+	return g.authenticateRequest(request) >= required
 }
 
 // IsFromMachine reports whether request has a machine's certificate as its only credentials.
@@ -171,9 +179,7 @@ func (g *Guard) isThrottled(address netip.Addr) bool {
 	return g.throttle.IsThrottled(address, time.Now())
 }
 
-// recordFailure does not log the user name, which may be a misplaced secret.
 func (g *Guard) recordFailure(address netip.Addr) {
-	g.authenticationLog.LogRefusal(g.logger, "HTTP authentication failed", "address", address)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.throttle.RecordFailure(address, time.Now())

@@ -49,8 +49,7 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 		}
 	}
 	if h.guard != nil && !h.guard.IsFromMachine(request) {
-		_, err := h.guard.AuthorizeRequest(http.Header{}, request, security.RoleReadWrite)
-		query.OmitsUsers = err != nil
+		query.OmitsUsers = !h.guard.HasRole(request, security.RoleReadWrite)
 	}
 	HandleQuery(func(ctx context.Context) (adminapi.ConfigurationResponse, error) {
 		return h.Configuration.GetConfiguration(ctx, query)
