@@ -136,7 +136,10 @@ def measure_load(cluster: Cluster, flags: list[str]) -> str:
     if not cluster.system.startswith("leasekv"):
         return run_load(cluster, flags)[1]
     previous_term_sum, previous_id_count = sum_over_shards(cluster, "term"), sum_over_shards(cluster, "request_id_count")
+    previous_sequenced_count = cluster.sum_gateway_counter("sequenced_writes")
     result, summary = run_load(cluster, flags)
+    if sequenced_count := cluster.sum_gateway_counter("sequenced_writes") - previous_sequenced_count:
+        summary += f" sequenced {sequenced_count / 1000:.0f}k"
     if result["failures"]:
         load_seconds = (result["options"]["warm_up_ns"] + result["duration_ns"]) / 1e9
         summary += f" applied {(sum_over_shards(cluster, 'request_id_count') - previous_id_count) / load_seconds:.0f} debits/s"

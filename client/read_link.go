@@ -45,6 +45,16 @@ type linkChannel struct {
 // EncodeRead implements routing.LinkHost.
 func (*shard) EncodeRead(r *request) (readlink.Operation, []byte) { return r.operation, r.data }
 
+// BeginWrite implements routing.WriteLinkHost.
+func (*shard) BeginWrite(_ *routing.WriteChannel[*request], routed *routedRequest) (command []byte, user string) {
+	r := routed.Payload
+	if !r.isSequenceable || len(r.data) > readlink.MaxWriteSize {
+		return nil, ""
+	}
+	r.mayBeExecuted = true
+	return r.data, ""
+}
+
 // OpenChannel implements routing.LinkHost.
 func (s *shard) OpenChannel(route routing.LinkChannel[*request]) routing.ChannelSocket {
 	set, address := &s.client.links, route.GetAddress()

@@ -41,13 +41,14 @@ const maxPooledSize = 4 << 10
 
 // request is one command in progress. From shard.submit until isFinished is set, the shard's mutex guards it.
 type request struct {
-	data      []byte // the encoded command
-	class     routing.Class
-	operation readlink.Operation
-	requestID []byte // within data, for routing.DeduplicatedWrite
-	handler   Handler
-	timeout   time.Duration // of a write's context, or 0
-	isPooled  bool
+	data           []byte // the encoded command
+	class          routing.Class
+	operation      readlink.Operation
+	requestID      []byte // within data, for routing.DeduplicatedWrite
+	handler        Handler
+	timeout        time.Duration // of a write's context, or 0
+	isPooled       bool
+	isSequenceable bool // a write channel may carry it
 
 	mayBeExecuted bool // an attempt is in flight, or an earlier one may have taken effect
 	isFinished    bool // the result is decided, or the caller's context has ended
@@ -65,6 +66,7 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 		return nil, err
 	}
 	*r = request{data: slices.Grow(r.data[:0], estimateRequestSize(arguments)), class: syntax.class, operation: readlink.FindOperation(arguments[0])}
+	r.isSequenceable = readlink.IsWriteCommand(arguments[0])
 	r.data = resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0])
 	for index := 1; index < len(arguments); index++ {
 		r.data = resp.AppendBulk(r.data, arguments[index])

@@ -43,6 +43,7 @@ func newShard(client *Client, description routing.Shard) *shard {
 	}
 	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
 	s.router.UseLinks(s)
+	s.router.UseWriteLinks(s)
 	return s
 }
 

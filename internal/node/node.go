@@ -266,6 +266,7 @@ func (n *node) startReplica() error {
 		OnLeaseRead:     onLeaseRead,
 		OnEvent:         n.handleEvent,
 		SharedReads:     n.newSharedReadHost(),
+		Sequencing:      n.newSequencingHost(),
 
 		IsShardCountConfirmed: n.options.IsShardCountConfirmed,
 		RebalanceDelay:        cluster.RebalanceDelay,

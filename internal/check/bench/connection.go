@@ -89,10 +89,18 @@ func (c *connection) SendCommand(arguments ...string) {
 }
 
 func (c *connection) SendRequest(routed *routedRequest) {
-	d, req := c.driver, &routed.Payload
+	c.socket.Output = c.driver.appendAttempt(c.socket.Output, routed)
+	c.socket.MarkDirty()
+	if routed.Payload.op == opWrite {
+		c.sendTimes.Push(c.driver.load.getTime())
+	}
+}
+
+// appendAttempt begins an attempt of routed, and appends its command.
+func (d *loopDriver) appendAttempt(output []byte, routed *routedRequest) []byte {
+	req := &routed.Payload
 	req.isUncertain = routed.IsUncertain
 	d.beginAttempt(req)
-	output := c.socket.Output
 	switch {
 	case req.op == opRead:
 		output = d.appendKey(append(output, getHeader...), req.key)
@@ -107,11 +115,7 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	default:
 		output = append(d.appendKey(append(output, decrbyHeader...), req.key), debitAmount...)
 	}
-	c.socket.Output = output
-	c.socket.MarkDirty()
-	if req.op == opWrite {
-		c.sendTimes.Push(d.load.getTime())
-	}
+	return output
 }
 
 func (d *loopDriver) appendKey(output []byte, key keyID) []byte {

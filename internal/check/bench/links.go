@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// linkHost implements routing.LinkHost and looplink.Host for one loopDriver.
+// linkHost implements routing.LinkHost, routing.WriteLinkHost and looplink.Host for one loopDriver.
 type linkHost struct {
 	*looplink.Pool[request]
 	driver  *loopDriver
@@ -34,6 +34,11 @@ func newLinkHost(d *loopDriver) *linkHost {
 func (h *linkHost) EncodeRead(req request) (readlink.Operation, []byte) {
 	h.command = h.driver.appendKey(append(h.command[:0], getHeader...), req.key)
 	return readlink.OperationGet, h.command
+}
+
+func (h *linkHost) BeginWrite(_ *routing.WriteChannel[request], routed *routedRequest) (command []byte, user string) {
+	h.command = h.driver.appendAttempt(h.command[:0], routed)
+	return h.command, ""
 }
 
 func (h *linkHost) ReadClock() time.Duration {

@@ -48,6 +48,7 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 	}
 	if d.options.usesReadLinks() {
 		r.routers[0].UseLinks(d.links)
+		r.routers[0].UseWriteLinks(d.links)
 	}
 	return r
 }

@@ -16,3 +16,6 @@ func (i *Interceptor) ConvertLease(lease raft.SharedLease) (converted raft.Share
 
 // GetSharedRecordFile returns the serving record in which the machine's gateway records the reads that it answers for the node.
 func (i *Interceptor) GetSharedRecordFile() *os.File { return i.sharedRecordFile }
+
+// AreClientsCut reports whether the machine service must take no writes for the node.
+func (i *Interceptor) AreClientsCut() bool { return i.settings.AreClientsCut }

@@ -34,8 +34,9 @@ type backend struct {
 	hosts        hostCache
 	handshakeLog admission.RefusalLog
 
-	local *localReads
-	links *looplink.Pool[*request]
+	local  *localReads
+	writes localWrites
+	links  *looplink.Pool[*request]
 
 	lastSessionID uint64
 	scheduled     fifo.Queue[*session]
@@ -57,6 +58,7 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{},
 	}
 	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
+	b.writes.reads = b.local
 	return b
 }
 
@@ -160,6 +162,7 @@ func (b *backend) adoptTable(table *routing.Table) {
 			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
 			shards[index].scripts = b.newShardRoute(shard, false)
 			shards[index].main.router.UseLinks(b)
+			shards[index].main.router.UseWriteLinks(&writeLinkHost{backend: b})
 		}
 	}
 	if len(shards) != len(b.shards) {

@@ -16,6 +16,8 @@ type counters struct {
 	sharedReads uint64
 	// linkReads arrived over read links. They are no part of answeredReads.
 	linkReads uint64
+	// sequencedWrites, of clients and of read links, had a reply through this machine's service.
+	sequencedWrites uint64
 	// movedConnections have left for another worker.
 	movedConnections uint64
 }
@@ -38,6 +40,7 @@ type statistics struct {
 func (w *worker) publishStatistics() *statistics {
 	current := &statistics{w.server.GetCounters(), w.backend.counters, w.load}
 	current.requests.linkReads = w.backend.local.linkReadCount
+	current.requests.sequencedWrites = w.backend.writes.answeredCount
 	w.published.Store(current)
 	return current
 }
@@ -56,6 +59,7 @@ func (g *gateway) sumStatistics(caller *worker) (total statistics) {
 		total.requests.repeatedReads += share.requests.repeatedReads
 		total.requests.sharedReads += share.requests.sharedReads
 		total.requests.linkReads += share.requests.linkReads
+		total.requests.sequencedWrites += share.requests.sequencedWrites
 		total.requests.movedConnections += share.requests.movedConnections
 	}
 	return total
@@ -79,7 +83,7 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},
 			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
 			{"retries", total.retries}, {"repeated_reads", total.repeatedReads}, {"shared_reads", total.sharedReads},
-			{"link_reads", total.linkReads}, {"moved_connections", total.movedConnections},
+			{"link_reads", total.linkReads}, {"sequenced_writes", total.sequencedWrites}, {"moved_connections", total.movedConnections},
 		}},
 	}
 }

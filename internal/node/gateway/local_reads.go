@@ -48,6 +48,9 @@ type incomingLink struct {
 	client          server.Client
 	socket          *eventloop.Conn
 	isUsed          bool // is in usedLinks
+
+	writes  *localWrites
+	streams map[readlink.ProcessToken]*writeStream
 }
 
 func newLocalReads() *localReads {
@@ -107,12 +110,14 @@ func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Dura
 // OpenLink implements server.LinkBackend. The sender has verified the identity of the node that its token names.
 func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) server.Link {
 	socket.SetStage(incomingLinkStage)
-	return &incomingLink{local: b.local, client: client, socket: socket}
+	return &incomingLink{local: b.local, client: client, socket: socket, writes: &b.writes, streams: map[readlink.ProcessToken]*writeStream{}}
 }
 
 func (link *incomingLink) HandleRequest(r *readlink.Request) {
 	link.unansweredCount++
-	if table := link.local.tablesByToken[r.Token]; table == nil {
+	if r.Operation == readlink.OperationWrite {
+		link.handleWrite(r)
+	} else if table := link.local.tablesByToken[r.Token]; table == nil {
 		link.sendReply(r.Tag, readlink.StatusUnavailable, nil)
 	} else if !link.local.addRead(readWaiter{table: table, link: link, tag: r.Tag, operation: r.Operation}, r.Command, r.Window) {
 		link.sendReply(r.Tag, readlink.StatusDeclined, nil)
@@ -127,6 +132,13 @@ func (link *incomingLink) sendReply(tag readlink.Tag, status readlink.Status, pa
 		status, payload = readlink.StatusDeclined, nil
 	}
 	link.socket.Output = readlink.AppendReply(link.socket.Output, &readlink.Reply{Tag: tag, Status: status, Payload: payload})
+}
+
+// markUsed makes the next runQueue send the link's replies.
+func (link *incomingLink) markUsed() {
+	if !link.isUsed {
+		link.isUsed, link.local.usedLinks = true, append(link.local.usedLinks, link)
+	}
 }
 
 func (l *localReads) runQueue() {
@@ -149,7 +161,7 @@ func (l *localReads) runQueue() {
 // recordLatencies follows the writes of each iteration, with the lag of that iteration.
 func (l *localReads) recordLatencies(lag time.Duration) {
 	for _, table := range l.usedTables {
-		table.recordLatency(lag, table.immediateCount)
+		table.recordLatency(traffic.Read, lag, table.immediateCount)
 		table.isUsed, table.immediateCount = false, 0
 	}
 	l.usedTables = l.usedTables[:0]
@@ -177,9 +189,8 @@ func (l *localReads) finishRead(waiter *readWaiter, result *sharedread.Result) {
 	}
 	switch r, link := waiter.request, waiter.link; {
 	case link != nil:
-		if link.sendReply(waiter.tag, result.Status, l.reply); !link.isUsed {
-			link.isUsed, l.usedLinks = true, append(l.usedLinks, link)
-		}
+		link.sendReply(waiter.tag, result.Status, l.reply)
+		link.markUsed()
 	case r.session.isClosed:
 	case len(l.reply) == 0:
 		r.session.backend.submitRequest(r)
@@ -203,22 +214,26 @@ func (l *localReads) recordRead(waiter *readWaiter, result *sharedread.Result) {
 	if result.HoldTime == 0 {
 		table.immediateCount++
 	} else {
-		table.recordLatency(result.HoldTime, 1)
+		table.recordLatency(traffic.Read, result.HoldTime, 1)
 	}
 	if waiter.link != nil {
 		l.linkReadCount++
 	}
-	for _, key := range result.Keys {
-		if l.sampler.CountAccess() {
-			table.mutex.Lock()
-			table.usage.Recorder.SampleKey(traffic.Read, key)
-			table.mutex.Unlock()
-		}
-	}
+	l.sampleKeys(table, traffic.Read, result.Keys)
 	if table.record != nil && !result.IsQuorumRead && result.CheckTime != table.lastCheckTime {
 		table.lastCheckTime = result.CheckTime
 		table.mutex.Lock()
 		table.record.AddCheck(result.Lease.Term, result.CheckTime)
 		table.mutex.Unlock()
+	}
+}
+
+func (l *localReads) sampleKeys(table *localTable, kind traffic.Kind, keys [][]byte) {
+	for _, key := range keys {
+		if l.sampler.CountAccess() {
+			table.mutex.Lock()
+			table.usage.Recorder.SampleKey(kind, key)
+			table.mutex.Unlock()
+		}
 	}
 }

@@ -53,10 +53,10 @@ type localTable struct {
 	lastCheckTime  clock.Instant
 }
 
-func (m *tableMapping) recordLatency(latency time.Duration, readCount int) {
+func (m *tableMapping) recordLatency(kind traffic.Kind, latency time.Duration, requestCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.usage.Recorder.RecordLatency(traffic.Read, latency, readCount)
+	m.usage.Recorder.RecordLatency(kind, latency, requestCount)
 }
 
 func (b *backend) verifyLocalTables() {

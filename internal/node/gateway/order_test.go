@@ -32,6 +32,7 @@ func (*simulatedClient) FinishCallback()     {}
 
 // simulation runs the real sessions and routers against a simulatedShard.
 type simulation struct {
+	writeLink *simulatedWriteLink // may be nil
 	simulatedShard
 	backend *backend
 	clients []*simulatedClient
@@ -67,6 +68,9 @@ func (s *simulation) sendPipeline(c *simulatedClient) {
 }
 
 func (s *simulation) runStep(hasFaults bool) {
+	if s.writeLink != nil {
+		s.writeLink.stepLink(hasFaults)
+	}
 	const timeStep = routing.MonitorInterval / 10
 	switch c, choice := s.clients[s.random.IntN(len(s.clients))], s.random.IntN(1000); {
 	case choice < 60:
@@ -124,12 +128,18 @@ func (s *simulation) checkReplies(c *simulatedClient, outcomeCounts map[string]i
 
 func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 	outcomeCounts := map[string]int{}
-	const firstLinkSeed = 500
-	for seed := range uint64(firstLinkSeed + 200) {
+	const firstLinkSeed, firstWriteLinkSeed = 500, 700
+	for seed := range uint64(firstWriteLinkSeed + 300) {
 		s := newSimulation(t, seed)
 		if seed >= firstLinkSeed {
 			s.link = &simulatedLink{backend: s.backend, shard: &s.simulatedShard}
 			s.backend.shards[0].main.router.UseLinks(s.link)
+		}
+		if router := s.backend.shards[0].main.router; seed >= firstWriteLinkSeed {
+			s.writeLink = &simulatedWriteLink{writeLinkHost: writeLinkHost{backend: s.backend}, shard: &s.simulatedShard}
+			router.UseWriteLinks(s.writeLink)
+		} else {
+			router.UseWriteLinks(nil)
 		}
 		for range 8000 {
 			s.runStep(true)
@@ -148,9 +158,12 @@ func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 		}
 		outcomeCounts["repeated"] += int(s.backend.counters.repeatedReads)
 		outcomeCounts["shared"] += int(s.backend.counters.sharedReads)
+		if s.writeLink != nil {
+			outcomeCounts["sequenced"] += s.writeLink.resultCount
+		}
 	}
 	t.Log(outcomeCounts)
-	for _, outcome := range []string{"-UNCERTAIN", "-TRYAGAIN", "repeated", "shared"} {
+	for _, outcome := range []string{"-UNCERTAIN", "-TRYAGAIN", "repeated", "shared", "sequenced"} {
 		require.Positive(t, outcomeCounts[outcome], outcome)
 		require.Less(t, outcomeCounts[outcome], outcomeCounts["result"]/4, outcome)
 	}

@@ -30,6 +30,13 @@ func (s *session) detectOrphan(r *request) bool {
 
 // isCancelled reports whether a router must return r instead of sending it.
 func (r *request) isCancelled() bool {
+	isForbidden := r.isForbidden()
+	r.isOutOfOrder = r.class.IsWrite() && !r.queue.maySend(r)
+	return isForbidden || r.isOutOfOrder
+}
+
+// isForbidden reports whether r must have no further attempt.
+func (r *request) isForbidden() bool {
 	s := r.session
 	switch {
 	case s.isClosed:
@@ -39,8 +46,7 @@ func (r *request) isCancelled() bool {
 	case s.detectOrphan(r) && r.class.IsWrite():
 		r.cancelCause = errOrphaned
 	}
-	r.isOutOfOrder = r.class.IsWrite() && !r.queue.maySend(r)
-	return r.cancelCause != nil || r.isOutOfOrder
+	return r.cancelCause != nil
 }
 
 // handleFailure takes r back from its router without a reply.

@@ -21,6 +21,8 @@ func (b *backend) ReadClock() time.Duration { return b.readClock() }
 
 // FinishRead implements looplink.Host.
 func (b *backend) FinishRead(channel routing.LinkChannel[*request], routed routedRequest, _ *resp.Reply, encoding []byte) {
-	b.counters.sharedReads++
+	if !routed.Class.IsWrite() {
+		b.counters.sharedReads++
+	}
 	routed.Payload.handleReply(channel, encoding)
 }

@@ -42,6 +42,8 @@ type request struct {
 	requiresQuorum, hasStarted, isAnswered bool
 	// isScript is server.DataRequest.IsScript.
 	isScript bool
+	// isSequenceable is true for a write that a write channel may carry.
+	isSequenceable bool
 	// isUncertain is routing.Request.IsUncertain when a router last returned the request.
 	isUncertain bool
 	// isOutOfOrder is true if the write could not be sent when a router last asked.

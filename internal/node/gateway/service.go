@@ -45,6 +45,9 @@ func (g *gateway) startSharedLog(ctx context.Context) (err error) {
 		return err
 	}
 	g.linkDiversion = g.service.NewDiversion()
+	for _, w := range g.workers {
+		w.backend.writes.port = g.service.OpenWritePort(w.loop, w.backend.writes.finishWrite)
+	}
 	g.updateServiceCertificates()
 	g.goroutines.Go(func() {
 		if err := g.service.Run(ctx); err != nil {

@@ -11,7 +11,7 @@ var errFollowsRefusal = errors.New("an earlier write of this connection to the s
 // slotQueue makes the unanswered requests of one session to one slot execute in their order, although a router
 // keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, or of writes, is in a router:
 //
-//   - A write is sent alone, or directly behind its predecessor on one connection, whose order the node keeps.
+//   - A write is sent alone, or directly behind its predecessor on one connection or write channel, whose order the shard keeps.
 //   - A read's reply counts if it follows that of its predecessor from one readSource. Otherwise it is read again.
 type slotQueue struct {
 	// nextStarted is the first request that has not been given to a router.
@@ -24,8 +24,9 @@ type slotQueue struct {
 	isBulk, hasScripts bool
 	// lastSent is the write of the newest attempt, until it is answered.
 	lastSent *request
-	// connection carries lastSent.
+	// connection or channel carries lastSent. The other is nil.
 	connection *nodeConnection
+	channel    *writeChannel
 	// source has answered the last read.
 	source readSource
 }
@@ -85,11 +86,20 @@ func (q *slotQueue) mayStart(r *request) bool {
 // maySend reports whether the write r keeps its order on the active connection of its shard. A connection
 // that has refused a write, or has been lost, is not active.
 func (q *slotQueue) maySend(r *request) bool {
-	return r == q.head || r.previousInSlot == q.lastSent && q.connection.route.IsActive() && !q.connection.isOutdated
+	return r == q.head || r.previousInSlot == q.lastSent && q.connection != nil && q.connection.route.IsActive() && !q.connection.isOutdated
 }
 
 func (q *slotQueue) beginAttempt(write *request, connection *nodeConnection) {
-	q.lastSent, q.connection = write, connection
+	q.lastSent, q.connection, q.channel = write, connection, nil
+}
+
+// maySendOn is maySend for a channel that has returned no write.
+func (q *slotQueue) maySendOn(r *request, channel *writeChannel) bool {
+	return r == q.head || r.previousInSlot == q.lastSent && q.channel == channel
+}
+
+func (q *slotQueue) beginChannelAttempt(write *request, channel *writeChannel) {
+	q.lastSent, q.connection, q.channel = write, nil, channel
 }
 
 // acceptRead reports whether the reply of source to the read r is at least as new as those before it.

@@ -60,10 +60,12 @@ func (w *worker) processIteration() time.Duration {
 	w.continueMove()
 	w.backend.links.FlushLinks()
 	w.loop.DispatchStage(incomingLinkStage)
+	w.backend.writes.flushWrites()
 	w.backend.local.runQueue()
 	w.loop.DispatchStage(outgoingLinkStage)
 	w.backend.runSessions()
-	if sleep := w.server.Process(); w.backend.scheduled.GetLength() == 0 {
+	sleep := w.server.Process()
+	if w.backend.writes.flushWrites(); w.backend.scheduled.GetLength() == 0 {
 		if w.move != nil {
 			sleep = min(sleep, moveInterval)
 		}

@@ -74,7 +74,7 @@ func (s *Server) startLog() {
 			return
 		}
 		s.logger.Info("created a shared log", "path", log.GetReference().Path)
-		s.active, log.service = log, service.New(service.Options{Log: log.SharedLog, Network: s.links, Commits: s.options.Commits, Logger: s.logger})
+		s.active, log.service = log, service.New(service.Options{Log: log.SharedLog, Network: s.links, Commits: s.options.Commits, FinishWrite: s.finishWrite, Logger: s.logger})
 		for conn := range s.conns {
 			s.offerLog(conn)
 		}

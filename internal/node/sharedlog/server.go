@@ -15,8 +15,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -46,6 +48,7 @@ type Server struct {
 	isCreating     bool
 	hasSubmissions bool
 	pacer          pacer
+	unflushedPipes []*writePipe
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
@@ -92,6 +95,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.loop.Stop)()
 	err := s.loop.Run(s.processIteration)
 	s.abandonLog()
+	s.flushFinishedWrites()
 	return errors.Join(err, s.executor.Close(), s.ownSignal.Close())
 }
 
@@ -120,6 +124,7 @@ func (s *Server) getCounters() map[string]uint64 {
 	return map[string]uint64{
 		"service_nodes": uint64(len(s.conns)), "service_open_grants": uint64(totals.OpenGrantCount), "service_grants": totals.AcceptedGrantCount,
 		"service_records": totals.RecordCount, "service_refusals": totals.RefusalCount, "service_wakes": totals.WakeCount,
+		"service_sequenced_writes": totals.SequencedWriteCount, "service_returned_writes": totals.ReturnedWriteCount,
 		"service_syncs": s.syncCount, "service_log_failures": s.failureCount,
 		"service_links": uint64(links.PeerCount), "service_connected_links": uint64(links.ConnectedPeerCount), "service_received_frames": links.ReceivedFrames,
 	}
@@ -132,6 +137,7 @@ func (s *Server) sumStatistics() service.Statistics {
 	sum := s.active.service.GetStatistics()
 	sum.AcceptedGrantCount, sum.RecordCount = sum.AcceptedGrantCount+s.totals.AcceptedGrantCount, sum.RecordCount+s.totals.RecordCount
 	sum.RefusalCount, sum.WakeCount = sum.RefusalCount+s.totals.RefusalCount, sum.WakeCount+s.totals.WakeCount
+	sum.SequencedWriteCount, sum.ReturnedWriteCount = sum.SequencedWriteCount+s.totals.SequencedWriteCount, sum.ReturnedWriteCount+s.totals.ReturnedWriteCount
 	return sum
 }
 
@@ -144,6 +150,7 @@ func (s *Server) processIteration() time.Duration {
 			s.hasSubmissions = false
 			log.service.CollectRecords()
 		}
+		log.service.SequenceWrites(service.Conditions{Now: clock.System{}.Now(), WallTime: kv.WallTime(now.UnixMilli()), IsBusy: s.pacer.isBusy})
 		// The write starts first, because waking nodes takes longer.
 		if !log.isWriting && log.service.HasRecords() {
 			if delay := s.pacer.reserveSync(now); delay > 0 {
@@ -159,6 +166,7 @@ func (s *Server) processIteration() time.Duration {
 			s.commitTimer.Reset(service.CommitRecordDelay)
 		}
 	}
+	s.flushFinishedWrites()
 	s.links.FlushMessages()
 	return sleep
 }

@@ -82,7 +82,7 @@ func (r *Router[P]) checkWriteChannel() {
 	}
 	if connection := r.selectGateway(&l.channelSchedule, &r.writes); connection != nil {
 		c := &WriteChannel[P]{router: r, connection: connection, isProbing: true}
-		if l.channel, c.socket = c, l.host.OpenChannel(c); !c.sendFrame(probeNumber, 0, "", nil) {
+		if l.channel, c.socket = c, l.host.OpenChannel(c); !c.sendFrame(readlink.ProbeNumber, 0, "", nil) {
 			c.HandleClose()
 		}
 	}
@@ -112,7 +112,7 @@ func (c *WriteChannel[P]) sendWrite(request Request[P]) bool {
 	}
 	// The link outlives the channel, so only the deadline keeps the write from executing after it has failed.
 	deadline := c.connection.deadline.convertTime(request.StartTime + r.writes.getRetryTimeout(request.Class))
-	if c.sendFrame(uint32((c.removedCount+c.inFlight.GetLength())%probeNumber), deadline, user, command) {
+	if c.sendFrame(uint32((c.removedCount+c.inFlight.GetLength())%readlink.ProbeNumber), deadline, user, command) {
 		c.inFlight.Push(channelWrite[P]{request: c.next, sendAge: c.age})
 	} else {
 		c.returnWrite(c.next, false)
@@ -129,11 +129,11 @@ func (c *WriteChannel[P]) sendFrame(number uint32, deadline time.Duration, user 
 // HandleReply implements LinkChannel.
 func (c *WriteChannel[P]) HandleReply(frame *readlink.Reply, _ time.Duration, reply *resp.Reply) (request Request[P], hasResult bool) {
 	isAnswered := frame.Status == readlink.StatusAnswered
-	if frame.Number == probeNumber && c.isProbing {
+	if frame.Number == readlink.ProbeNumber && c.isProbing {
 		c.isProbing, c.isUsable = false, isAnswered
 	}
-	index := int((frame.Number - uint32(c.removedCount)) % probeNumber)
-	if frame.Number == probeNumber || index >= c.inFlight.GetLength() || c.inFlight.PeekAt(index).isAnswered {
+	index := int((frame.Number - uint32(c.removedCount)) % readlink.ProbeNumber)
+	if frame.Number == readlink.ProbeNumber || index >= c.inFlight.GetLength() || c.inFlight.PeekAt(index).isAnswered {
 		return request, false
 	}
 	write := c.inFlight.PeekAt(index)

@@ -13,6 +13,21 @@ type Commit struct {
 	index atomic.Uint64
 	// Rounds lets readers do without the leader's lease.
 	Rounds ReaderRounds
+	// The leader has not published the keys of sequenced entries. slotIndexes holds the last committed one that writes a
+	// slot, by the remainder of its number, and sequencedTime bounds the log time of all.
+	sequencedTime atomic.Int64
+	slotIndexes   [1024]atomic.Uint64
+}
+
+// MarkSequenced precedes the StoreIndex that covers a sequenced write.
+func (c *Commit) MarkSequenced(keySlot int, index raft.Index, maxTime raft.LogTime) {
+	c.slotIndexes[keySlot%len(c.slotIndexes)].Store(uint64(index))
+	c.sequencedTime.Store(int64(maxTime))
+}
+
+// LoadSequenced follows LoadIndex, and returns at least the arguments of MarkSequenced for keySlot.
+func (c *Commit) LoadSequenced(keySlot int) (index raft.Index, maxTime raft.LogTime) {
+	return raft.Index(c.slotIndexes[keySlot%len(c.slotIndexes)].Load()), raft.LogTime(c.sequencedTime.Load())
 }
 
 // LoadIndex is one atomic load.

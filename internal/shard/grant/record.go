@@ -90,6 +90,7 @@ func ViewEntries(encodedEntries []byte, entries []raft.Entry) ([]raft.Entry, err
 // AppendSubmission appends the encoding that the submitted ring holds.
 func AppendSubmission(buffer []byte, id ID, submission *raft.Submission) []byte {
 	start := len(buffer)
+	buffer = wire.AppendBool(appendPermit(buffer, &submission.Permit), submission.IsRenewal)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, submission.Commit), submission.Confirmed), submission.Round)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, submission.Quorum), len(submission.Targets))
 	for _, target := range submission.Targets {
@@ -104,6 +105,7 @@ func AppendSubmission(buffer []byte, id ID, submission *raft.Submission) []byte 
 // DecodeSubmission parses data into submission, whose Targets it reuses. It returns the entries still encoded, as a part of data.
 func DecodeSubmission(data []byte, id ID, submission *raft.Submission) (encodedEntries []byte, err error) {
 	fields := openFields(data, id)
+	submission.Permit, submission.IsRenewal = readPermit(&fields), fields.ReadBool()
 	submission.Commit, submission.Confirmed, submission.Round = readIndex(&fields), readIndex(&fields), readRound(&fields)
 	submission.Quorum, submission.Targets = int(fields.ReadBounded(raft.MaxMemberCount)), submission.Targets[:0]
 	for range fields.ReadBounded(raft.MaxMemberCount) {

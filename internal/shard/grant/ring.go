@@ -27,18 +27,31 @@ func (r *Ring) copyOut(target []byte, position uint64) {
 
 // PublishRecord reports whether the reader will find record. It fails if the ring is full or its end is closed.
 func (r *Ring) PublishRecord(record []byte) bool {
-	start, _ := r.start.Load()
-	end, _ := r.end.Load()
-	next := end + lengthSize + uint64(len(record))
-	if next-start > uint64(len(r.data)) {
-		return false
+	_, isPublished := r.PublishRecordAt(r.end.GetPosition(), record)
+	return isPublished
+}
+
+// PublishRecordAt is PublishRecord, and also fails unless the ring ends at end. It returns the next end.
+func (r *Ring) PublishRecordAt(end uint64, record []byte) (next uint64, isPublished bool) {
+	next = end + lengthSize + uint64(len(record))
+	if next-r.start.GetPosition() > uint64(len(r.data)) {
+		return 0, false
 	}
 	var length [lengthSize]byte
 	binary.LittleEndian.PutUint32(length[:], uint32(len(record)))
 	r.copyIn(end, length[:])
 	r.copyIn(end+lengthSize, record)
-	return r.end.Publish(end, next)
+	return next, r.end.Publish(end, next)
 }
+
+// GapSize is the size of what InsertGap adds.
+const GapSize = 1
+
+// InsertGap lets the reader move the end without waiting, so that PublishRecordAt fails. It then consumes all but GapSize bytes, and calls SkipGap.
+func (r *Ring) InsertGap() { r.end.addToPosition(GapSize) }
+
+// SkipGap returns the end at which the writer may continue.
+func (r *Ring) SkipGap() (end uint64) { return r.start.addToPosition(GapSize) }
 
 // IsEmpty reports whether the reader has consumed every published record.
 func (r *Ring) IsEmpty() bool { return r.GetUsedSize() == 0 }

@@ -65,18 +65,23 @@ const (
 	submittedStartOffset  = 8
 	commitOffset          = 16
 	leaderAckOffset       = 24
+	sequencedEndOffset    = 32
+	resultsStartOffset    = 40
 	submittedEndOffset    = 64
 	publishedStartOffset  = 72
 	checkpointIndexOffset = 80
 	checkpointBatchOffset = 88
 	quietOffset           = 96
+	sequencedStartOffset  = 104
+	resultsEndOffset      = 112
 	followersOffset       = 128
 	followerSize          = 4 * WordSize
 	headerSize            = followersOffset + raft.MaxMemberCount*followerSize
 	ringSize              = 4 * MaxRecordSize
+	sequencedRingSize     = 2 * MaxRecordSize
 
 	// SegmentSize is the size of the memory of a grant. Both sides require it, so it must change with the layout.
-	SegmentSize = headerSize + 2*ringSize
+	SegmentSize = headerSize + 3*ringSize + sequencedRingSize
 )
 
 // Segment is one process's view of the memory of a grant.
@@ -85,6 +90,8 @@ type Segment struct {
 	Submitted Ring
 	// Published carries the synced records to the node. Its end is the grant word.
 	Published Ring
+	// Sequenced carries each entry that the service appends to the node, before anyone else sees it. Results carries the outcomes back.
+	Sequenced, Results Ring
 	// Commit is at least every commit index that the service has announced or acknowledged for the node.
 	Commit *Word
 	// LeaderAck is the highest raft.LeaderAck.Index that a follower's service has received.
@@ -101,7 +108,9 @@ func NewSegment(memory []byte) (*Segment, error) {
 	}
 	return &Segment{
 		Submitted:       Ring{memory[headerSize:][:ringSize], GetWord(memory, submittedEndOffset), GetWord(memory, submittedStartOffset)},
-		Published:       Ring{memory[headerSize+ringSize:], GetWord(memory, publishedEndOffset), GetWord(memory, publishedStartOffset)},
+		Published:       Ring{memory[headerSize+ringSize:][:ringSize], GetWord(memory, publishedEndOffset), GetWord(memory, publishedStartOffset)},
+		Results:         Ring{memory[headerSize+2*ringSize:][:ringSize], GetWord(memory, resultsEndOffset), GetWord(memory, resultsStartOffset)},
+		Sequenced:       Ring{memory[headerSize+3*ringSize:], GetWord(memory, sequencedEndOffset), GetWord(memory, sequencedStartOffset)},
 		Commit:          GetWord(memory, commitOffset),
 		LeaderAck:       GetWord(memory, leaderAckOffset),
 		checkpointIndex: GetWord(memory, checkpointIndexOffset),

@@ -52,3 +52,6 @@ func (w *Word) Publish(previous, next uint64) bool {
 
 // Close sets the closed bit. It may be repeated.
 func (w *Word) Close() { w.value.Or(closedBit) }
+
+// addToPosition is for a word that is never closed. It returns the new position.
+func (w *Word) addToPosition(size uint64) uint64 { return w.value.Add(size<<1) >> 1 }

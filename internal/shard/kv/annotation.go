@@ -43,8 +43,25 @@ func (s *State) IsFeedActive() bool { return s.feed.isActive() }
 
 // AppendStamp begins a batch with stamp. It omits the settings that s already has.
 func (s *State) AppendStamp(batch []byte, stamp Stamp) []byte {
+	if s.HasFeedSettings(stamp.FeedCapacity, stamp.EpochKey) {
+		return AppendWallTime(batch, stamp.WallTime)
+	}
+	return appendStamp(batch, stamp, true)
+}
+
+// HasFeedSettings reports whether s has applied a Stamp with these fields last.
+func (s *State) HasFeedSettings(capacity int64, epochKey uint64) bool {
+	return capacity == s.feed.capacity && epochKey == s.feed.epochKey
+}
+
+// AppendWallTime is AppendStamp for a state that has the settings.
+func AppendWallTime(batch []byte, wallTime WallTime) []byte {
+	return appendStamp(batch, Stamp{WallTime: wallTime}, false)
+}
+
+func appendStamp(batch []byte, stamp Stamp, hasSettings bool) []byte {
 	element := wire.AppendUint(append(make([]byte, 0, MaxStampSize), byte(opStamp)), max(stamp.WallTime, 0))
-	if stamp.FeedCapacity != s.feed.capacity || stamp.EpochKey != s.feed.epochKey {
+	if hasSettings {
 		element = wire.AppendUint(wire.AppendUint(element, stamp.FeedCapacity), stamp.EpochKey)
 	}
 	return wire.AppendBytes(batch, element)

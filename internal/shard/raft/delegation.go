@@ -27,6 +27,7 @@ type delegation struct {
 	// publishedCommit is the newest that the service of id has published, and therefore stores.
 	publishedCommit Index
 	routing         routing
+	permits         permits
 }
 
 // keepsGrant reports whether the handler of message neither votes nor adopts a term.
@@ -105,6 +106,7 @@ func (d *delegation) consumeProgress() *GrantProgress {
 		c.failInvariant("the grant of term %d and leader %d was not closed", d.state.Term, d.leader)
 	}
 	d.publishedCommit = progress.Commit
+	d.takeSequencedEntries()
 	d.addSyncedEntries(progress.Entries)
 	if c.leader != nil {
 		d.consumeAcknowledgements(progress)
@@ -181,12 +183,16 @@ func (d *delegation) findDelegatingLeader() NodeID {
 	return None
 }
 
-// getServiceCommit returns the newest commit that a leader's service may have announced. Unlike consumeProgress it changes nothing.
+// getServiceCommit returns the newest commit that a leader's service may have announced. Unlike consumeProgress it only extends the log.
 func (d *delegation) getServiceCommit() Index {
 	if d.id == 0 || defect.ReadIgnoresServiceCommit {
 		return 0
 	}
-	return min(max(d.grant.GetCommit(), d.routing.serviceCommit), d.core.log.getLastIndex())
+	commit := max(d.grant.GetCommit(), d.routing.serviceCommit)
+	if commit > d.core.log.getLastIndex() && !defect.ReadIgnoresSequenced {
+		d.takeSequencedEntries()
+	}
+	return min(commit, d.core.log.getLastIndex())
 }
 
 // mergeEntries is raftLog.mergeEntries for entries from peer.

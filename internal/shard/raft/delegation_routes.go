@@ -34,6 +34,9 @@ type routing struct {
 	// hasQuorum is true if the service can commit without the other followers.
 	hasQuorum, isQuiet bool
 	submission         Submission
+	// permit is the last that was submitted.
+	permit          Permit
+	isPermitRevoked bool
 }
 
 // route is the path to one follower through the services.
@@ -127,15 +130,15 @@ func (d *delegation) advanceRoutes() (beginsRound bool) {
 	if isReadWaiting && !state.hasQuorum {
 		c.leader.requestedRound = max(c.leader.requestedRound, c.leader.readRound)
 	}
-	if state.activeCount == 0 {
-		return false
-	}
+	isPermitDue := d.updatePermit()
 	// Waiting reads share a round, as in replicateLog.
 	if beginsRound = isReadWaiting && state.hasQuorum && d.getAnsweredRound() >= state.submittedRound; beginsRound {
 		state.submittedRound = c.leader.round + 1
 	}
-	if hasNewRoute || beginsRound || state.submittedIndex < c.log.getLastIndex() || state.serviceCommit < c.log.commit {
+	if state.activeCount > 0 && (hasNewRoute || beginsRound || state.submittedIndex < c.log.getLastIndex() || state.serviceCommit < c.log.commit) {
 		d.submitEntries()
+	} else if isPermitDue {
+		d.renewPermit()
 	}
 	return beginsRound
 }
@@ -150,6 +153,7 @@ func (d *delegation) selectRoutes() (hasNewRoute bool) {
 		case c.now.Raw >= getRouteDeadline(follower):
 			d.failRoute(follower, timeoutRetryDelay)
 		case !route.isActive && c.now.Raw >= route.retryTime:
+			d.revokePermit()
 			// The entries in flight are repeated, because they may reach the follower's service after the next ones.
 			follower.sent, route.isActive, route.hasSlot, route.waitStart, hasNewRoute = follower.match, true, true, clock.Never, true
 			route.slot = slices.IndexFunc(c.log.getMembership(), func(member Member) bool { return member.ID == follower.id })
@@ -191,7 +195,9 @@ func (d *delegation) submitEntries() {
 		if index < last {
 			submission.Entries = c.log.getEntriesAfter(index, MaxDelegatedSize)
 		}
-		index += Index(len(submission.Entries))
+		if index += Index(len(submission.Entries)); index == last {
+			submission.Permit = state.permit
+		}
 		if !d.grant.SubmitEntries(submission) {
 			d.closeGrant()
 			return

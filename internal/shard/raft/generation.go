@@ -142,7 +142,7 @@ func (c *Core) acceptOwnGeneration(message *Message) bool {
 // FeatureVersionBase stores no generation, so none can be required of it.
 func (l *leaderState) appendRecoveryEntry(request *Message) Index {
 	var generation Generation
-	if request.Generation == PendingGeneration {
+	if l.delegation.revokePermit(); request.Generation == PendingGeneration {
 		generation = Generation{Index: l.log.getLastIndex() + 1, Term: l.state.Term}
 	}
 	return l.appendGeneration(request.From, generation)

@@ -22,7 +22,10 @@ type Submission struct {
 	Quorum  int
 	Targets []Target
 	// Round, unless 0, is a round that reads wait for.
-	Round Round
+	Round  Round
+	Permit Permit
+	// IsRenewal is true if only Permit is set.
+	IsRenewal bool
 }
 
 // Target is the grant of a follower.
@@ -53,6 +56,14 @@ type Grant interface {
 	SubmitEntries(submission *Submission) bool
 	// SetQuiet lets the service wake a leader only for a confirmation, a confirmed round or a refusal.
 	SetQuiet(isQuiet bool)
+
+	// TakeSequenced returns the entries that the service has appended since the last call, also under a grant that has
+	// closed meanwhile. They cover the last TakeProgress and GetCommit. The result is valid until the next call of a method.
+	TakeSequenced() []Entry
+	// RevokePermit never waits. Under the earlier permits, the service appends nothing that the next TakeSequenced lacks.
+	RevokePermit()
+	// PublishResults passes a sequence of grant.Result to the service of the open grant, if any.
+	PublishResults(results []byte)
 }
 
 // GrantProgress is the result of Grant.TakeProgress.

@@ -132,6 +132,7 @@ func (c *Core) IsFirstEntryUnapplied() bool {
 }
 
 func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
+	c.delegation.revokePermit()
 	c.advanceLogClock()
 	index := c.log.getLastIndex() + 1
 	entry := Entry{Index: index, Term: c.state.Term, Time: min(c.GetLogTime(c.now), c.GetEntryTimeLimit()), Type: entryType, Data: data}

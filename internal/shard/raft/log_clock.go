@@ -19,6 +19,8 @@ type logClock struct {
 	start   LogTime
 	elapsed time.Duration
 	reading clock.Reading
+	// limit is the highest elapsed that a majority supported at reading.
+	limit time.Duration
 	// entryTimeLimit is valid if hasEntryTimeLimit.
 	entryTimeLimit    LogTime
 	hasEntryTimeLimit bool
@@ -63,7 +65,12 @@ func (c *Core) filterInterval(interval time.Duration) time.Duration {
 // Dividing by 1+drift keeps log time from running ahead of real time.
 func (c *Core) GetLogTime(now clock.Reading) LogTime {
 	state := c.computeLogClock(now)
-	return state.start + LogTime(float64(state.elapsed)/(1+c.config.Timing.MaxClockDrift))
+	return c.convertLogClock(&state)
+}
+
+// convertLogClock allows for a service that has read its clock later than the leader.
+func (c *Core) convertLogClock(state *logClock) LogTime {
+	return max(state.start+LogTime(float64(state.elapsed)/(1+c.config.Timing.MaxClockDrift)), c.log.getEntry(c.log.getLastIndex()).Time)
 }
 
 // AdvanceLogTime is GetLogTime, and ensures that no later result is lower, even after a pause.
@@ -101,8 +108,8 @@ func (c *Core) computeLogClock(now clock.Reading) logClock {
 		interval, state.hasClockStopped = 0, false
 	}
 	state.reading, state.maxConfirmed = now, state.maxConfirmed+interval
-	limit := c.computeElapsedLimit(func(peer *peerClock) time.Duration { return peer.confirmed })
-	state.elapsed = max(state.elapsed, min(state.elapsed+interval, limit))
+	state.limit = c.computeElapsedLimit(func(peer *peerClock) time.Duration { return peer.confirmed })
+	state.elapsed = max(state.elapsed, min(state.elapsed+interval, state.limit))
 	return state
 }
 

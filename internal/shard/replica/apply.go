@@ -35,6 +35,8 @@ func (r *Replica) applyCommitted() {
 		if r.matchBatch(&entry) {
 			onResult = r.completeOldestWrite
 			r.prepareOldestWrite()
+		} else if r.matchSequencedEntry(&entry) {
+			onResult = r.completeSequencedWrite
 		}
 		if r.checkDataFailure(applyEntry(r.state, &entry, r.core.GetFeatureVersionAt(entry.Index), &r.result, onResult)) {
 			return

@@ -45,7 +45,7 @@ func (r *Replica) CopyKeys(copies *kv.KeyCopies) error {
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
 	}
-	if r.hasAbandonedWrites() {
+	if r.suspendSequencing() || r.hasAbandonedWrites() {
 		return kv.ErrUnpredictable
 	}
 	return r.updatePrediction().CopyKeys(copies, r.core.GetLogTime(r.options.Clock.Now()))
@@ -62,9 +62,9 @@ func (r *Replica) ProposeEffects(command []byte, copies *kv.KeyCopies, preceding
 	if !r.core.IsAcceptingWrites() || !r.isStateIntact() {
 		return ErrNotLeader
 	}
-	now := r.options.Clock.Now()
+	hasSequencedWrites, now := r.suspendSequencing(), r.options.Clock.Now()
 	lastTime, err := r.updatePrediction().CheckCopies(copies, r.core.AdvanceLogTime(now))
-	if err != nil || r.hasAbandonedWrites() {
+	if err != nil || hasSequencedWrites || r.hasAbandonedWrites() {
 		return kv.ErrStaleCopies
 	}
 	if r.closeOverdueBatch(now); !defect.EffectsIgnoreExpiry {

@@ -26,6 +26,10 @@ func (r *Replica) newGrant() raft.Grant {
 }
 
 func (g replicaGrant) SubmitEntries(submission *raft.Submission) bool {
+	if permit := &submission.Permit; permit.Number != 0 {
+		converted, _ := g.replica.convertLease(raft.SharedLease{Start: permit.Reading})
+		permit.Reading = converted.Start
+	}
 	g.replica.publishSharedReads()
 	return g.Grant.SubmitEntries(submission)
 }

@@ -94,6 +94,8 @@ type Options struct {
 
 	// SharedReads is nil unless a machine service answers reads.
 	SharedReads SharedReadHost
+	// Sequencing is nil unless that service may append writes. It needs SharedReads and GetRetention.
+	Sequencing SequencingHost
 
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
@@ -140,6 +142,7 @@ type Replica struct {
 	expirer holdExpirer
 
 	keyExpirer keyExpirer
+	sequencing sequencing
 	slots      slotProposer
 
 	// write is the batch in flight to storage; onWritten completes it.
@@ -259,6 +262,7 @@ func (r *Replica) Process() time.Duration {
 	}
 	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
+	r.updatePermit()
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	if r.isLoaded {
 		// This precedes the messages that acknowledge the commit.
@@ -279,6 +283,7 @@ func (r *Replica) Process() time.Duration {
 	sleep := min(max(0, deadline.Sub(now.Raw)), maxSleep)
 	r.writes.progress.wakeTime = now.Raw.Add(sleep)
 	r.publishSharedReads()
+	r.publishResults()
 	return sleep
 }
 

@@ -32,8 +32,7 @@ func (r *Replica) publishSharedReads() {
 	}
 	lease, isShared := r.core.GetSharedLease()
 	if isShared {
-		lease.Start.Raw, lease.Expiry.Raw = lease.Start.Raw.Add(-r.clock.rawOffset), lease.Expiry.Raw.Add(-r.clock.rawOffset)
-		lease, isShared = host.ConvertLease(lease)
+		lease, isShared = r.convertLease(lease)
 	}
 	if !isShared || !r.isStateIntact() {
 		if !defect.SharedLeaseKept {
@@ -61,6 +60,12 @@ func (r *Replica) publishSharedReads() {
 	if memory := r.state.PublishKeys(state, pending, proposed); memory != nil {
 		host.OfferTable(memory, lease.Term)
 	}
+}
+
+// convertLease moves lease from the core's clock to that of the service.
+func (r *Replica) convertLease(lease raft.SharedLease) (converted raft.SharedLease, isShared bool) {
+	lease.Start.Raw, lease.Expiry.Raw = lease.Start.Raw.Add(-r.clock.rawOffset), lease.Expiry.Raw.Add(-r.clock.rawOffset)
+	return r.options.SharedReads.ConvertLease(lease)
 }
 
 func (r *Replica) describeEntries(keys *entryKeys, previousIndex, lastIndex raft.Index) kv.PendingEntries {

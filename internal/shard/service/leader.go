@@ -41,12 +41,16 @@ func (s *Service) forwardSubmission(g *openGrant, submission *raft.Submission, e
 		if receiver.Grant != target.Grant || receiver.isRefusing {
 			receiver.Target, receiver.isRefusing, receiver.announcedCommit = target, false, 0
 		}
-		if s.options.Network.IsConnected(target.Node) {
-			s.sendAppend(g, receiver, encodedEntries)
-		} else {
-			// Behind a firewall, each new attempt of the route would otherwise cost its timeout.
-			s.receiveAnswer(target.Node, &grant.Message{Kind: grant.MessageRefusal, LeaderGrant: g.terms.ID, FollowerGrant: target.Grant, Slot: target.Slot})
-		}
+		s.sendOrRefuse(g, receiver, encodedEntries)
+	}
+}
+
+func (s *Service) sendOrRefuse(g *openGrant, receiver *follower, encodedEntries []byte) {
+	if s.options.Network.IsConnected(receiver.Node) {
+		s.sendAppend(g, receiver, encodedEntries)
+	} else {
+		// Behind a firewall, each new attempt of the route would otherwise cost its timeout.
+		s.receiveAnswer(receiver.Node, &grant.Message{Kind: grant.MessageRefusal, LeaderGrant: g.terms.ID, FollowerGrant: receiver.Grant, Slot: receiver.Slot})
 	}
 }
 
@@ -93,6 +97,7 @@ func (s *Service) flushLeader(g *openGrant) (isOpen bool) {
 		return false
 	}
 	if g.commit > state.sharedCommit.LoadIndex() {
+		g.markCommitted(g.commit)
 		state.sharedCommit.StoreIndex(g.commit)
 	}
 	rounds := &state.sharedCommit.Rounds

@@ -29,6 +29,19 @@ type queuedRecord struct {
 	size      int
 }
 
+// collectSubmissions also ends g if it is closed.
+func (s *Service) collectSubmissions(g *openGrant) {
+	if !g.hasEnded && g.segment.IsClosed() && !defect.ClosedGrantAcknowledges {
+		s.collectResults(g)
+		s.endGrant(g)
+	}
+	for !g.hasEnded && !g.segment.Submitted.IsEmpty() {
+		if err := s.collectSubmission(g); err != nil {
+			s.refuseGrant(g, err)
+		}
+	}
+}
+
 func (s *Service) collectSubmission(g *openGrant) (err error) {
 	if s.input, err = g.segment.Submitted.ConsumeRecord(s.input); err != nil {
 		return err
@@ -37,6 +50,9 @@ func (s *Service) collectSubmission(g *openGrant) (err error) {
 	encodedEntries, err := grant.DecodeSubmission(s.input, g.terms.ID, submission)
 	if err != nil {
 		return err
+	}
+	if g.sequencer.setPermit(&submission.Permit); submission.IsRenewal {
+		return nil
 	}
 	g.commit, g.confirmed = max(g.commit, submission.Commit), max(g.confirmed, submission.Confirmed)
 	endIndex, err := s.addEntries(g, encodedEntries)

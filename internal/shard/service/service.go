@@ -2,8 +2,8 @@
 // log, replicates them between machines, and counts the acknowledgements. It has no clock, and never truncates or resends:
 // it closes a grant or refuses a message on anything unexpected, and leaves the decision to the nodes (journal/machine-service.md).
 //
-// The host passes in any number of inputs: AcceptGrant, CollectRecords, ReceiveMessage, AddCommitRecords and FinishBatch.
-// It then calls FlushOutput, and BeginBatch whenever it chooses.
+// The host passes in any number of inputs: AcceptGrant, CollectRecords, ReceiveMessage, SubmitWrite, AddCommitRecords and FinishBatch.
+// It then calls SequenceWrites and FlushOutput, and BeginBatch whenever it chooses.
 package service
 
 import (
@@ -11,8 +11,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
@@ -41,7 +41,9 @@ type Options struct {
 	Network Network
 	// Commits is shared with the readers of the leaders' memory.
 	Commits *grant.CommitTable
-	Logger  *slog.Logger
+	// FinishWrite returns an argument of SubmitWrite. It must not call the Service.
+	FinishWrite func(*Write)
+	Logger      *slog.Logger
 }
 
 // Statistics counts the work of a Service.
@@ -50,6 +52,8 @@ type Statistics struct {
 	AcceptedGrantCount, RecordCount, RefusalCount, WakeCount uint64
 	// ReaderRoundCount rises when FlushOutput confirms a grant.ReaderRound.
 	ReaderRoundCount uint64
+	// SequencedWriteCount writes were appended, and ReturnedWriteCount finished without a reply.
+	SequencedWriteCount, ReturnedWriteCount uint64
 }
 
 // Service is not safe for concurrent use.
@@ -62,6 +66,8 @@ type Service struct {
 	members map[int]*member
 	// changed lists the grants that FlushOutput must visit.
 	changed []*openGrant
+	// sequencing lists the grants that have writes.
+	sequencing []*openGrant
 	// added holds the records for the next batch, and writing those of the batch in flight.
 	added, writing recordQueue
 	// hasCommitRecords is true if the next batch holds a result of AddCommitRecords.
@@ -69,9 +75,10 @@ type Service struct {
 	statistics                           Statistics
 
 	// The remaining fields only save allocations.
-	submission    raft.Submission
-	entries       []raft.Entry
-	input, output []byte
+	submission                                      raft.Submission
+	entries                                         []raft.Entry
+	command                                         kv.Command
+	input, output, entryData, encodedEntry, results []byte
 }
 
 type member struct {
@@ -96,8 +103,9 @@ type openGrant struct {
 
 	isChanged, needsWake, hasEnded bool
 
-	follower followerState
-	leader   leaderState
+	follower  followerState
+	leader    leaderState
+	sequencer sequencer
 }
 
 // New returns a service without grants.
@@ -158,6 +166,7 @@ func (s *Service) endGrant(g *openGrant) {
 	if !g.hasEnded {
 		g.hasEnded = true
 		s.refuseUnanswered(g)
+		s.returnWrites(g)
 		delete(s.grantsByID, g.terms.ID)
 		s.options.Commits.RemoveCommit(g.terms.ID)
 		EndGrant(g.segment, g.grantor)
@@ -174,14 +183,7 @@ func (s *Service) markChanged(g *openGrant) {
 // of a node or a reader, and reads two cache lines of a grant that has submitted nothing.
 func (s *Service) CollectRecords() {
 	s.grants = slices.DeleteFunc(s.grants, func(g *openGrant) bool {
-		if !g.hasEnded && g.segment.IsClosed() && !defect.ClosedGrantAcknowledges {
-			s.endGrant(g)
-		}
-		for !g.hasEnded && !g.segment.Submitted.IsEmpty() {
-			if err := s.collectSubmission(g); err != nil {
-				s.refuseGrant(g, err)
-			}
-		}
+		s.collectSubmissions(g)
 		if g.leader.quorum != 0 && g.leader.sharedCommit.Rounds.IsRoundDue() {
 			s.markChanged(g)
 		}

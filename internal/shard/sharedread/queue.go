@@ -249,7 +249,7 @@ func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 	published := view.GetPublished()
 	if current.viewStatus <= kv.ViewPending {
 		isFirstLookup := r.requiredIndex == 0
-		current.viewStatus = r.reader.resolvePending(current.viewStatus, &r.requiredIndex)
+		current.viewStatus = r.reader.resolvePending(current.viewStatus, r.slot, q.values.Values[start:], &r.requiredIndex)
 		if isFirstLookup && r.requiredIndex != 0 && len(r.keys) > 0 && !r.reader.coversWindow(&published.Lease, r.window) {
 			round, needsSignal := r.reader.requestRound()
 			if r.round, current.isAwaitingRound = round, round.rounds != nil; needsSignal {

@@ -40,7 +40,7 @@ func NewReader(offer *Offer, memory []byte, isOwnerAlive func() bool, commits *g
 
 // resolvePending takes the status of a valid lookup, and returns kv.ViewCurrent unless the read must wait. On its
 // first success for a read, it sets requiredIndex to the highest commit index that anyone may have learned.
-func (r *Reader) resolvePending(status kv.ViewStatus, requiredIndex *raft.Index) kv.ViewStatus {
+func (r *Reader) resolvePending(status kv.ViewStatus, keySlot int, values []kv.SharedValue, requiredIndex *raft.Index) kv.ViewStatus {
 	published := r.view.GetPublished()
 	if *requiredIndex == 0 {
 		commitIndex := published.CommitIndex
@@ -51,8 +51,7 @@ func (r *Reader) resolvePending(status kv.ViewStatus, requiredIndex *raft.Index)
 			if r.commit == nil {
 				return kv.ViewLocked // Only the service of that grant knows what it has announced.
 			}
-			// An entry after DelegatedIndex was proposed after the lookup.
-			commitIndex = max(commitIndex, min(r.commit.LoadIndex(), published.DelegatedIndex))
+			commitIndex = max(commitIndex, r.commit.LoadIndex())
 		}
 		*requiredIndex = commitIndex
 	}
@@ -60,11 +59,21 @@ func (r *Reader) resolvePending(status kv.ViewStatus, requiredIndex *raft.Index)
 	switch {
 	case *requiredIndex <= published.AppliedIndex || defect.SharedReadIgnoresPending:
 	case *requiredIndex <= published.CommitIndex && status <= kv.ViewProposed:
-	case *requiredIndex <= published.DelegatedIndex && status == kv.ViewCurrent:
+	case status == kv.ViewCurrent && (*requiredIndex <= published.DelegatedIndex || !r.isAffectedBySequenced(keySlot, values)):
 	default:
 		return kv.ViewPending
 	}
 	return kv.ViewCurrent
+}
+
+// isAffectedBySequenced covers the committed entries after DelegatedIndex. Those that the node has proposed followed the lookup.
+func (r *Reader) isAffectedBySequenced(keySlot int, values []kv.SharedValue) bool {
+	published := r.view.GetPublished()
+	if r.commit == nil || r.grantID != published.GrantID {
+		return true
+	}
+	index, maxTime := r.commit.LoadSequenced(keySlot)
+	return len(values) > 0 && (index > published.DelegatedIndex || kv.HasExpiryBy(values, maxTime)) && !defect.SharedReadIgnoresSequenced
 }
 
 const (

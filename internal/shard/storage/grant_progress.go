@@ -39,12 +39,14 @@ func (g *grantWriter) CloseGrant() {
 	if g.segment != nil {
 		g.segment.Close()
 		g.consumeRecords()
+		g.RevokePermit()
 		g.segment = nil
 	}
 }
 
 // SubmitEntries implements raft.Grant.
 func (g *grantWriter) SubmitEntries(submission *raft.Submission) bool {
+	submission.Permit.Position = g.permitPosition
 	g.buffer = grant.AppendSubmission(g.buffer[:0], g.terms.ID, submission)
 	if g.segment == nil || !g.segment.Submitted.PublishRecord(g.buffer) {
 		return false
@@ -52,7 +54,9 @@ func (g *grantWriter) SubmitEntries(submission *raft.Submission) bool {
 	for _, target := range submission.Targets {
 		g.slotCount = max(g.slotCount, target.Slot+1)
 	}
-	g.submittedIndex, g.useTime = max(g.submittedIndex, getEndIndex(submission.Entries)), g.now
+	if !submission.IsRenewal {
+		g.submittedIndex, g.useTime = max(g.submittedIndex, getEndIndex(submission.Entries)), g.now
+	}
 	g.store.options.Service.WakeService()
 	return true
 }

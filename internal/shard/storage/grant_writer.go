@@ -25,6 +25,7 @@ const (
 type grantWriter struct {
 	store *Store
 	grantSchedule
+	sequencedEntries
 
 	// named is in the last synced batch of the own log, and naming in the one in flight.
 	named, naming grantReference
@@ -255,7 +256,7 @@ func (g *grantWriter) openGrant() {
 		ID: g.named.id, LogID: g.log.ID, Shard: options.Identity.Shard, Node: options.Identity.Node,
 		DirectoryID: g.named.directoryID, OpeningBatch: own.nextBatch - 1, Term: own.state.Term, StartIndex: own.lastIndex,
 	}
-	g.submittedIndex, g.slotCount, g.useTime = 0, 0, g.now
+	g.submittedIndex, g.slotCount, g.permitPosition, g.useTime = 0, 0, 0, g.now
 	memory, err := options.Service.OfferGrant(g.terms)
 	if err == nil {
 		g.segment, err = grant.NewSegment(memory)
