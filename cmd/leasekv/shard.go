@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/member"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
@@ -23,9 +25,12 @@ const slotMovesVariable = "LEASEKV_SLOT_MOVES"
 
 type shardFlags struct {
 	operatorFlags
-	slots  string
-	keys   []string
-	target int
+	slots           string
+	keys            []string
+	target          int
+	resize          reshard.Resize
+	basePort        uint16
+	acceptsZoneRisk bool
 }
 
 func newShardCommand() *cobra.Command {
@@ -35,7 +40,7 @@ func newShardCommand() *cobra.Command {
 		Short: "Move slots, and change the number of shards, while the cluster serves",
 		Long: `Move hash slots between shards, with their keys, holds, request IDs and expiry times.
 The change continues if the command ends, and running it again follows it; see leasekv plan.`,
-		Example: "  leasekv shard move --seeds db1:8280 --key card:42 --to 7",
+		Example: "  leasekv shard resize --seeds db1:8280 80\n  leasekv shard move --seeds db1:8280 --key card:42 --to 80",
 		Hidden:  os.Getenv(slotMovesVariable) != "1",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -44,13 +49,18 @@ The change continues if the command ends, and running it again follows it; see l
 	f.registerFlags(flags)
 	flags.IntVar(&f.parallelism, "parallel", reshard.DefaultParallelism, "number of moves at one time")
 	flags.DurationVar(&f.timeout, "timeout", time.Hour, "when to stop waiting; the plan continues")
+	flags.Uint16Var(&f.basePort, "base-port", 0, "lowest port of new nodes (default: the lowest port in the cluster)")
+	flags.BoolVar(&f.acceptsZoneRisk, "accept-zone-risk", false, "permit new shards that the loss of one zone would stop")
+	resize := f.newChangeCommand("resize COUNT", "Spread the slots evenly over this number of shards", cobra.ExactArgs(1), f.resizeCluster)
+	resize.Flags().IntSliceVar(&f.resize.KeptShards, "keep", nil, "`SHARDS` that neither gain nor lose slots")
+	resize.Flags().DurationVar(&f.resize.RetirementDelay, "retire-after", reshard.DefaultRetirementDelay, "how long the change feed of an emptied shard stays readable")
 	move := f.newChangeCommand("move (--slots LIST | --key KEY) --to SHARD", "Give slots to a shard", cobra.NoArgs, f.moveSlots)
 	move.Flags().StringVar(&f.slots, "slots", "", "`LIST` of slots and ranges, such as 7,100-199")
 	move.Flags().StringArrayVar(&f.keys, "key", nil, "move the slot of this `KEY`; may be repeated")
-	move.Flags().IntVar(&f.target, "to", 0, "number of the `SHARD` that gets the slots")
+	move.Flags().IntVar(&f.target, "to", 0, "number of the `SHARD` that gets the slots; the first unused number adds one")
 	move.MarkFlagsOneRequired("slots", "key")
 	markFlagsRequired(move, "to")
-	command.AddCommand(f.newStoreCommand("list", "Show the slots and the size of each shard", cobra.NoArgs, printShards), move)
+	command.AddCommand(f.newStoreCommand("list", "Show the slots and the size of each shard", cobra.NoArgs, printShards), resize, move)
 	return command
 }
 
@@ -65,8 +75,29 @@ func (f *shardFlags) newChangeCommand(usage, description string, checkArguments 
 		if f.parallelism < 1 {
 			return fmt.Errorf("--parallel %d must be at least 1", f.parallelism)
 		}
-		return change(ctx, command.Flags().Args(), store, reshard.Options{Command: formatCommand(command), Parallelism: f.parallelism, OnProgress: newLinePrinter(command)})
+		err := change(ctx, command.Flags().Args(), store, reshard.Options{
+			Command: formatCommand(command), Parallelism: f.parallelism, OnProgress: newLinePrinter(command),
+			ShardPlacement: member.ShardPlacement{BasePort: int(f.basePort), AcceptsZoneRisk: f.acceptsZoneRisk},
+		})
+		if f.clusterFile == "" {
+			return err
+		}
+		if saveErr := store.GetClient().GetCluster().UpdateClusterFile(f.clusterFile); saveErr != nil {
+			newLogger(command).Warn("the cluster file is outdated, and works only while one of its nodes runs", "error", saveErr)
+		}
+		return err
 	})
+}
+
+func (f *shardFlags) resizeCluster(ctx context.Context, arguments []string, store *adminclient.DocumentStore, options reshard.Options) (err error) {
+	if f.resize.ShardCount, err = strconv.Atoi(arguments[0]); err != nil {
+		return fmt.Errorf("shard count %q must be an integer", arguments[0])
+	}
+	if err := reshard.ResizeCluster(ctx, store, f.resize, options); err != nil {
+		return err
+	}
+	options.OnProgress(fmt.Sprintf("the slots are spread over %d shards", f.resize.ShardCount))
+	return nil
 }
 
 func (f *shardFlags) moveSlots(ctx context.Context, _ []string, store *adminclient.DocumentStore, options reshard.Options) error {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -95,4 +96,23 @@ func (b slotBackend) ReadMoveEffects(ctx context.Context, id kv.MoveID, position
 
 func (b slotBackend) GetAppliedIndex(ctx context.Context) (raft.Index, error) {
 	return fetchResult(ctx, b.adminBackend, func(done func(raft.Index, error)) { done(b.node.replica.GetStatus().AppliedIndex, nil) })
+}
+
+func (b slotBackend) FoundShard(ctx context.Context, request adminapi.FoundingRequest) error {
+	document, err := b.DecodeDocument()
+	if err != nil {
+		return err
+	}
+	shard := document.FindShard(b.node.self.Shard)
+	if shard == nil || !shard.IsStarting() || shard.FoundingEpoch != request.Epoch || shard.Layout.FindNode(b.node.self.ID) == nil {
+		return fmt.Errorf("revision %v of the configuration does not start this node in epoch %d", document.Revision, request.Epoch)
+	}
+	if request.IsSeed {
+		return b.StartEpoch(ctx, adminapi.EpochStart{Epoch: request.Epoch, Members: shard.Layout.GetMembership(), Fenced: shard.Layout.ListVoters()})
+	}
+	fence := replica.FenceRequest{Epoch: request.Epoch, RequiresNoData: true, History: document.GetFoundingHistory(shard)}
+	if own := b.node.store.GetDirectoryID(); slices.Contains(request.DirectoryIDs, own) {
+		fence.DirectoryID = own
+	}
+	return b.FenceEpoch(ctx, fence)
 }

@@ -139,6 +139,9 @@ func (m *members) applyDocument(document *configuration.Document) error {
 	if err != nil {
 		return err
 	}
+	if self.Shard >= view.ShardCount {
+		return fmt.Errorf("shard %d has been retired", self.Shard)
+	}
 	// A layout from before this node's addition must not count as its removal.
 	if view.GetLayout(self.Shard).GetLastNodeID() < self.ID {
 		view = view.ReplaceLayouts(map[int]topology.Layout{self.Shard: m.getLayout()})

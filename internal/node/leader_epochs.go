@@ -24,14 +24,14 @@ func encodeEpochRecord(record epochRecord) []byte {
 	return encodeRecord(fields)
 }
 
-func decodeEpochRecord(data []byte, shardCount int) (epochRecord, error) {
+func decodeEpochRecord(data []byte, minShardCount int) (epochRecord, error) {
 	return decodeRecord(data, func(reader *wire.Reader) epochRecord {
 		record := epochRecord{origin: raft.HistoryID(reader.ReadUint())}
 		for range reader.ReadCount(1) {
 			record.epochs = append(record.epochs, raft.Epoch(reader.ReadUint()))
 		}
-		if len(record.epochs) != shardCount {
-			reader.Fail("shard count is %d, expected %d", len(record.epochs), shardCount)
+		if len(record.epochs) < minShardCount {
+			reader.Fail("shard count is %d, expected at least %d", len(record.epochs), minShardCount)
 		}
 		return record
 	})
@@ -52,7 +52,7 @@ type epochStore struct {
 func (n *node) openEpochStore() error {
 	s := &epochStore{node: n, file: n.newRecordFile(filepath.Join(n.options.DataDirectory, storage.LeaderEpochsName))}
 	s.file.loadContent(func(data []byte) (err error) {
-		s.stored, err = decodeEpochRecord(data, n.options.Cluster.ShardCount)
+		s.stored, err = decodeEpochRecord(data, n.options.Cluster.GetInitialShardCount())
 		return err
 	})
 	n.epochStore = s
@@ -67,13 +67,14 @@ func (s *epochStore) syncEpochs() {
 	if origin == 0 || origin == s.checkedOrigin && table.GetVersion() == s.checkedVersion {
 		return
 	}
+	view := s.node.members.view.Load()
 	if origin != s.checkedOrigin && origin == s.stored.origin {
-		for shard, epoch := range s.stored.epochs {
-			gossip.PublishHint(shard, hints.NewEpochHint(s.node.members.view.Load().GetPreferredLeader(shard), epoch))
+		for shard, epoch := range s.stored.epochs[:min(len(s.stored.epochs), view.ShardCount)] {
+			gossip.PublishHint(shard, hints.NewEpochHint(view.GetPreferredLeader(shard), epoch))
 		}
 	}
 	s.checkedOrigin, s.checkedVersion = origin, table.GetVersion()
-	record := epochRecord{origin, make([]raft.Epoch, s.node.options.Cluster.ShardCount)}
+	record := epochRecord{origin, make([]raft.Epoch, max(view.ShardCount, view.GetInitialShardCount()))}
 	for shard := range record.epochs {
 		record.epochs[shard] = table.GetHint(shard).GetTerm().GetEpoch()
 	}

@@ -49,7 +49,7 @@ func newMembers(n *node) *members {
 	m := &members{node: n, configured: cluster.GetMembers(n.self.Shard), logged: cluster.GetLayout(n.self.Shard), isCommitted: true, hasDocument: n.options.Document != nil}
 	m.view.Store(cluster)
 	m.gossip = hints.NewGossip(hints.Options{
-		ShardCount: cluster.ShardCount,
+		ShardCount: cluster.GetInitialShardCount(),
 		Send:       func(peer raft.NodeID, payload []byte) { n.network.sendGossip(peer, transport.ChannelLayouts, payload) },
 	})
 	return m

@@ -47,7 +47,7 @@ func newNetwork(node *node) *network {
 	n.resetTimes = map[raft.NodeID]time.Time{}
 	n.batchReporter = newBatchReporter(node)
 	n.gossip = hints.NewGossip(hints.Options{
-		ShardCount:    cluster.ShardCount,
+		ShardCount:    cluster.GetInitialShardCount(),
 		DelaysPublish: node.options.PlacesByRole,
 		Send:          func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
 	})

@@ -15,7 +15,7 @@ import (
 // recordPeerLayout keeps the layouts from a payload that the node, being empty, cannot
 // adopt. They may name the only members that still hold data.
 func (n *network) recordPeerLayout(peer raft.NodeID, origin raft.HistoryID, payload []byte) error {
-	shardHints, err := hints.DecodeHints(payload, n.node.options.Cluster.ShardCount)
+	shardHints, err := hints.DecodeHints(payload, n.node.options.Cluster.GetInitialShardCount())
 	if n.peerMemberships[peer] == nil {
 		n.peerMemberships[peer] = map[int]replica.PeerMembership{}
 	}
@@ -77,8 +77,8 @@ func (n *network) getInventory() (replica.Inventory, error) {
 		}
 	}
 	inventory.LeaderEpochs = map[int]raft.Epoch{}
-	for shard := range n.node.options.Cluster.ShardCount {
-		epoch := max(n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch(), n.node.historyTracker.shardHistories.stored[shard].Epoch)
+	for shard := range n.node.members.view.Load().ShardCount {
+		epoch := max(n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch(), n.node.historyTracker.shardHistories.getStored(shard).Epoch)
 		if shard == n.node.self.Shard {
 			epoch = max(epoch, n.node.historyTracker.getLeaderEpoch())
 		}

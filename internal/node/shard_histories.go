@@ -30,22 +30,29 @@ type shardHistories struct {
 func (n *node) openShardHistories(own identity.History) *shardHistories {
 	s := &shardHistories{
 		node: n, file: n.newRecordFile(filepath.Join(n.options.DataDirectory, storage.ShardHistoriesName)),
-		stored: make([]identity.History, n.options.Cluster.ShardCount),
+		stored: make([]identity.History, n.options.Cluster.GetInitialShardCount()),
 	}
 	s.file.loadContent(func(data []byte) error {
 		stored, err := decodeRecord(data, func(reader *wire.Reader) (histories []identity.History) {
-			for range s.stored {
+			for reader.Len() > 0 && reader.Err() == nil {
 				histories = append(histories, identity.ReadHistory(reader))
 			}
 			return histories
 		})
 		// The file may have outlasted the log beside which it was written.
-		if err == nil && own.IsKnown && !own.HasOtherIncarnation(stored[n.self.Shard]) {
+		if err == nil && n.self.Shard < len(stored) && own.IsKnown && !own.HasOtherIncarnation(stored[n.self.Shard]) {
 			s.stored = stored
 		}
 		return err
 	})
 	return s
+}
+
+func (s *shardHistories) getStored(shard int) identity.History {
+	if shard >= len(s.stored) {
+		return identity.History{}
+	}
+	return s.stored[shard]
 }
 
 func (s *shardHistories) sendReport(id raft.NodeID) {
@@ -54,7 +61,7 @@ func (s *shardHistories) sendReport(id raft.NodeID) {
 	if !found || peer.Shard == n.self.Shard || !tracker.own.IsKnown || tracker.own.Incarnation != 0 {
 		return
 	}
-	report := historyReport{receiver: s.stored[peer.Shard]}
+	report := historyReport{receiver: s.getStored(peer.Shard)}
 	if tracker.hasLeader {
 		report.sender = tracker.own.History
 	}
@@ -76,7 +83,10 @@ func (s *shardHistories) receiveReport(id raft.NodeID, payload []byte) error {
 	}
 	_, hasReported := tracker.evidence.Reports[id]
 	tracker.evidence.Reports[id] = report.receiver
-	if merged := s.stored[peer.Shard].MergeHistory(report.sender); merged != s.stored[peer.Shard] {
+	if merged := s.getStored(peer.Shard).MergeHistory(report.sender); merged != s.getStored(peer.Shard) {
+		for len(s.stored) < n.members.view.Load().ShardCount {
+			s.stored = append(s.stored, identity.History{})
+		}
 		s.stored[peer.Shard], s.stored[n.self.Shard] = merged, tracker.own.History
 		s.storeHistories()
 		s.sendReports()

@@ -37,7 +37,7 @@ type slotTracker struct {
 func newSlotTracker(n *node) *slotTracker {
 	t := &slotTracker{node: n, view: n.options.Cluster, moveHost: movehost.New(n.self, slotBackend{adminBackend{n}}, n.options.NewSlotClient, n.logger)}
 	t.gossip = hints.NewGossip(hints.Options{
-		ShardCount: n.options.Cluster.ShardCount,
+		ShardCount: n.options.Cluster.GetInitialShardCount(),
 		Send:       func(peer raft.NodeID, payload []byte) { n.network.sendGossip(peer, transport.ChannelSlots, payload) },
 	})
 	n.closeFunctions = append(n.closeFunctions, t.moveHost.Close)

@@ -4,6 +4,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
@@ -14,6 +15,8 @@ const (
 	MoveStepPath = "/v1/slots/step"
 	// MovePath takes a MoveRequest on any node of the move's source, and returns a MoveProgress.
 	MovePath = "/v1/slots/move"
+	// FoundingPath takes a FoundingRequest.
+	FoundingPath = "/v1/slots/found"
 )
 
 // SlotReport describes the slot table of one replica.
@@ -50,4 +53,13 @@ type MoveProgress struct {
 	LacksMemory bool   `json:"lacks_memory,omitempty"`
 	// CopiedSize counts the bytes of records and effects that the target has applied.
 	CopiedSize int64 `json:"copied_bytes"`
+}
+
+// FoundingRequest fences a node of a starting shard, if its configuration document has Epoch as that shard's FoundingEpoch.
+type FoundingRequest struct {
+	Epoch raft.Epoch `json:"epoch"`
+	// DirectoryIDs holds replica.FenceRequest.DirectoryID for each member.
+	DirectoryIDs []storage.DirectoryID `json:"directory_ids"`
+	// IsSeed makes a fenced node start the epoch instead. All members must be fenced.
+	IsSeed bool `json:"is_seed"`
 }

@@ -11,7 +11,10 @@ import (
 
 // BuildCluster returns the cluster of a host that has no cluster file.
 func (d *Document) BuildCluster() (*topology.Cluster, error) {
-	cluster := &topology.Cluster{Incarnation: d.Incarnation}
+	cluster := &topology.Cluster{Incarnation: d.Incarnation, ShardCount: len(d.Shards)}
+	if d.InitialShardCount != len(d.Shards) {
+		cluster.InitialShardCount = d.InitialShardCount
+	}
 	for _, shard := range d.Shards {
 		appendLayout(cluster, shard.Layout)
 	}
@@ -31,7 +34,7 @@ func appendLayout(cluster *topology.Cluster, layout topology.Layout) {
 	cluster.Revisions, cluster.PreferredLeaders = append(cluster.Revisions, layout.Revision), append(cluster.PreferredLeaders, layout.PreferredLeader)
 }
 
-// ApplyToCluster returns base with the document's incarnation, machines, slots and shared settings, and with its layouts unless
+// ApplyToCluster returns base with the document's incarnation, machines, shards, slots and shared settings, and with its layouts unless
 // base has newer ones. The incarnation of base does not count, because a cluster file may be from before a restore. d may be nil.
 func (d *Document) ApplyToCluster(base *topology.Cluster) (*topology.Cluster, error) {
 	switch {
@@ -39,10 +42,10 @@ func (d *Document) ApplyToCluster(base *topology.Cluster) (*topology.Cluster, er
 		return base, nil
 	case d.ClusterID != base.ID:
 		return nil, fmt.Errorf("the stored configuration is that of cluster %q, but the cluster file has the cluster_id %q", d.ClusterID, base.ID)
-	case len(d.Shards) != base.ShardCount:
-		return nil, fmt.Errorf("the cluster file differs from the stored configuration: shard_count is %d instead of %d", base.ShardCount, len(d.Shards))
+	case d.GetInitialShardCount() != base.GetInitialShardCount():
+		return nil, fmt.Errorf("the cluster file differs from the stored configuration: shard_count is %d instead of %d", base.GetInitialShardCount(), d.GetInitialShardCount())
 	}
-	cluster := base.AdoptIncarnation(d.Incarnation)
+	cluster := base.AdoptIncarnation(d.Incarnation).WithShardCount(len(d.Shards), func(shard int) topology.Layout { return d.Shards[shard].Layout })
 	layouts := map[int]topology.Layout{}
 	for index, shard := range d.Shards {
 		if shard.Layout.Revision.Number > cluster.Revisions[index].Number || cluster.IsUnconfirmed(index) {
@@ -61,7 +64,7 @@ func (d *Document) ApplyToCluster(base *topology.Cluster) (*topology.Cluster, er
 // changes of members works unchanged. cluster supplies the settings, and the hosts until the group's log holds them.
 func (d *Document) BuildGroup(cluster *topology.Cluster) *topology.Cluster {
 	group := *cluster
-	group.ShardCount, group.Incarnation, group.MemoryLimit = 1, d.GetGroupID(), kv.MaxMemoryUsage
+	group.ShardCount, group.InitialShardCount, group.Incarnation, group.MemoryLimit = 1, 0, d.GetGroupID(), kv.MaxMemoryUsage
 	group.MonitorPort, group.GatewayPort, group.LeaderZone = 0, 0, ""
 	group.Nodes, group.Revisions, group.PreferredLeaders, group.Slots, group.SlotVersions, group.Unconfirmed = nil, nil, nil, nil, nil, nil
 	appendLayout(&group, d.Group)

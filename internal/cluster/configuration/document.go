@@ -62,6 +62,11 @@ type Document struct {
 	LastPlanID  uint64
 	// LastMoveID is 0 until a plan may have given a shard a slot table.
 	LastMoveID kv.MoveID
+	// InitialShardCount is 0 until a plan has added or retired a shard.
+	InitialShardCount int
+	// These bound the layouts and the epochs of the shards that were retired, or may be soon.
+	LastRetiredRevision uint64
+	LastRetiredEpoch    raft.Epoch
 }
 
 // Shard is one Raft group with data. Its ID is Layout.Shard.
@@ -71,6 +76,8 @@ type Shard struct {
 	Slots  slot.Set
 	// SlotVersion is the slot.Claim.Version of Slots. It is 0 until the shard is known to have a slot table.
 	SlotVersion uint64
+	// FoundingEpoch is that of the last attempt to start a shard that a plan has added.
+	FoundingEpoch raft.Epoch
 }
 
 // GetRevision returns the zero value for a nil document.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -67,6 +68,7 @@ var shardFields = wire.TaggedFields[Shard]{
 	wire.NewMessageField(1, func(s *Shard) *topology.Layout { return &s.Layout }, layoutFields),
 	wire.NewRepeatedField(2, func(s *Shard) *slot.Set { return &s.Slots }, rangeFields),
 	wire.NewUintField(3, math.MaxUint64, func(s *Shard) *uint64 { return &s.SlotVersion }),
+	wire.NewUintField(4, raft.MaxEpoch, func(s *Shard) *raft.Epoch { return &s.FoundingEpoch }),
 }
 
 var moveFields = wire.TaggedFields[Move]{
@@ -112,6 +114,9 @@ var planFields = wire.TaggedFields[Plan]{
 	wire.NewUintField(15, math.MaxInt, func(p *Plan) *int { return &p.LineCount }),
 	wire.NewUintField(16, math.MaxUint16, func(p *Plan) *int { return &p.BasePort }),
 	wire.NewRepeatedField(30, func(p *Plan) *[]Move { return &p.Moves }, moveFields),
+	wire.NewUintField(31, slot.Count, func(p *Plan) *int { return &p.ShardCount }),
+	wire.NewUintField(32, slot.Count, func(p *Plan) *int { return &p.PreviousShardCount }),
+	wire.NewUintField(33, math.MaxInt64, func(p *Plan) *time.Duration { return &p.RetirementDelay }),
 }
 
 var documentFields = wire.TaggedFields[Document]{
@@ -128,6 +133,9 @@ var documentFields = wire.TaggedFields[Document]{
 	wire.NewUintField(11, math.MaxInt32, func(d *Document) *int { return &d.LastShardID }),
 	wire.NewUintField(12, math.MaxUint64, func(d *Document) *uint64 { return &d.LastPlanID }),
 	wire.NewUintField(20, math.MaxUint64, func(d *Document) *kv.MoveID { return &d.LastMoveID }),
+	wire.NewUintField(21, slot.Count, func(d *Document) *int { return &d.InitialShardCount }),
+	wire.NewUintField(22, math.MaxUint64, func(d *Document) *uint64 { return &d.LastRetiredRevision }),
+	wire.NewUintField(23, raft.MaxEpoch, func(d *Document) *raft.Epoch { return &d.LastRetiredEpoch }),
 }
 
 // Clone returns a deep copy.

@@ -29,8 +29,8 @@ func (d *Document) listUsedMachines() []topology.Machine {
 	return slices.DeleteFunc(slices.Clone(d.Machines), func(machine topology.Machine) bool { return !isUsed[machine.Name] })
 }
 
-// computeGroupSize returns replica_count, or more if every shard has more voters, so that the group tolerates as many failures as the cluster.
-func (d *Document) computeGroupSize() int {
+// ComputeVoterCount returns replica_count, or more if every shard has more voters, so that the group or a new shard tolerates as many failures as the cluster.
+func (d *Document) ComputeVoterCount() int {
 	size := topology.MaxReplicaCount
 	for _, shard := range d.Shards {
 		size = min(size, shard.Layout.CountVoters())
@@ -43,7 +43,7 @@ func (d *Document) computeGroupSize() int {
 func (d *Document) placeGroup(isRunning func(machine string) bool) error {
 	candidates := slices.DeleteFunc(d.listUsedMachines(), func(machine topology.Machine) bool { return !isRunning(machine.Name) })
 	var group topology.Layout
-	for size := max(1, min(d.computeGroupSize(), len(candidates))); len(group.Nodes) < size; {
+	for size := max(1, min(d.ComputeVoterCount(), len(candidates))); len(group.Nodes) < size; {
 		node, err := d.newGroupNode(candidates, group.Nodes, size, raft.NodeID(groupNodeIDOffset+1+len(group.Nodes)), 0)
 		if err != nil {
 			return err
@@ -58,7 +58,7 @@ func (d *Document) placeGroup(isRunning func(machine string) bool) error {
 // PlanGroupChange returns the next change that keeps the group on the machines of the shards, with their size and spread
 // over the zones. It returns nil if there is none that the running machines permit. basePort is that of Plan.
 func (d *Document) PlanGroupChange(isRunning func(machine string) bool, basePort int) *Change {
-	used, size := d.listUsedMachines(), d.computeGroupSize()
+	used, size := d.listUsedMachines(), d.ComputeVoterCount()
 	candidates := slices.DeleteFunc(slices.Clone(used), func(machine topology.Machine) bool {
 		return topology.HasMachine(d.Group.Nodes, machine.Name) || !isRunning(machine.Name)
 	})
@@ -116,7 +116,7 @@ const groupPortCount = 2
 // Without a basePort, listFreePorts prefers the highest free ports of the range that the cluster has had since its generation, which firewalls
 // already admit. On a host with several machines, that range extends to the first gateway port, to leave space for monitor ports.
 func listFreePorts(cluster *topology.Cluster, nodes []topology.Node, host string, basePort int) (ports []int) {
-	nodeCount, isUsed, lowest := cluster.ShardCount*cluster.ReplicaCount, map[int]bool{}, math.MaxUint16
+	nodeCount, isUsed, lowest := cluster.GetInitialShardCount()*cluster.ReplicaCount, map[int]bool{}, math.MaxUint16
 	for _, node := range nodes {
 		for _, port := range node.ListPorts() {
 			lowest, isUsed[port] = min(lowest, port), isUsed[port] || topology.NormalizeHost(node.Host) == topology.NormalizeHost(host)

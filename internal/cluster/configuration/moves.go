@@ -97,6 +97,9 @@ func (d *Document) RecordClaims(claims ...slot.Claim) {
 func (d *Document) RecordMove(move *Move) {
 	claim := slot.Claim{Shard: move.TargetShard, Version: uint64(move.ID), Slots: move.Slots}
 	d.RecordClaims(claim, slot.Claim{Shard: claim.Shard, Version: claim.Version, Slots: d.Shards[claim.Shard].Slots})
+	if len(d.Shards[move.SourceShard].Slots) == 0 {
+		d.LastRetiredEpoch = max(d.LastRetiredEpoch, move.SourceEpoch)
+	}
 }
 
 // CheckMoveStep returns an error unless the running plan needs step in shard.

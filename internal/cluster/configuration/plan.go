@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -51,9 +52,12 @@ type Plan struct {
 	IsDrained      bool
 	// Moves holds those that are not finished.
 	Moves []Move
+	// After the moves, the shards from ShardCount on are retired if they have no slots. A cancellation keeps PreviousShardCount.
+	ShardCount, PreviousShardCount int
+	RetirementDelay                time.Duration
 
 	IsCancelled, HasEnded bool
-	// IsDeferred is true while the plan waits only for machines that are down.
+	// IsDeferred is true while the plan waits only for machines that are down, or for its RetirementDelay.
 	IsDeferred bool
 	// Error says why a part of the plan was abandoned.
 	Error                string

@@ -27,6 +27,7 @@ var errRemoteData = errors.New("only a node of the shard can read its records")
 type Client interface {
 	GetSlotReport(ctx context.Context, node topology.Node) (adminapi.SlotReport, error)
 	ProposeMoveStep(ctx context.Context, node topology.Node, step kv.MoveStep) (adminapi.StepResult, error)
+	CloseIdleConnections()
 }
 
 // Link is a mover.Shard that supplies no records. It is not safe for concurrent use.

@@ -19,10 +19,12 @@ import (
 
 // Cluster is the validated content of a cluster file. It is immutable once it is shared.
 type Cluster struct {
-	ID           string
-	ShardCount   int
-	ReplicaCount int
-	Timing       raft.Timing
+	ID         string
+	ShardCount int
+	// InitialShardCount is 0 unless a resize has made ShardCount differ from it.
+	InitialShardCount int
+	ReplicaCount      int
+	Timing            raft.Timing
 	// IsQuorumRead confirms each read with a majority, so that reads need no clock bounds. It is off because
 	// it multiplies the read p99 by about five. Turn it on where a clock can stop for longer than
 	// max_clock_pause (journal/switches.md).

@@ -7,10 +7,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// GetFixedSettings returns the values of the cluster file that the data of shard depends on.
+// GetFixedSettings returns the values of the cluster file that the data of shard depends on. A resize may have added shard since.
 func (c *Cluster) GetFixedSettings(shard int) raft.FixedSettings {
-	settings := raft.FixedSettings{ShardCount: c.ShardCount}
-	if c.Revisions[shard].Number > 0 {
+	settings := raft.FixedSettings{ShardCount: c.GetInitialShardCount()}
+	if shard >= c.ShardCount || c.Revisions[shard].Number > 0 {
 		return settings
 	}
 	settings.InitialMembersHash = computeInitialMembersHash(c.listSortedIDs(shard))

@@ -89,6 +89,9 @@ func (c *Cluster) formatSettings() []byte {
 	if c.Incarnation != 0 {
 		data = fmt.Appendf(data, incarnationTemplate, c.Incarnation)
 	}
+	if c.InitialShardCount != 0 {
+		data = fmt.Appendf(data, initialShardCountTemplate, c.InitialShardCount)
+	}
 	data = fmt.Appendf(data, monitorTemplate, c.MonitorPort)
 	// Keys that 0.3.0 refuses are omitted while unset, because commands rewrite this file during an upgrade.
 	data = append(data, gatewayComment...)

@@ -239,6 +239,9 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 	if p.ReadMode == ReadModeLease && cluster.Timing.IsAdaptive() {
 		p.ReadMode = ReadModeClientLease
 	}
+	if p.ShardCount == cluster.InitialShardCount {
+		p.ShardCount = 0
+	}
 	failures := []error{
 		compareSetting("shard count", p.ShardCount, cluster.ShardCount),
 		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),

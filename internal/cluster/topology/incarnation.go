@@ -74,7 +74,9 @@ func (c *Cluster) WithIncarnation(incarnation raft.HistoryID) *Cluster {
 
 // mergeUnconfirmedLayouts returns the cluster with those of layouts that are newer than its own, as unconfirmed ones.
 func (c *Cluster) mergeUnconfirmedLayouts(layouts []Layout) *Cluster {
-	layouts = slices.DeleteFunc(slices.Clone(layouts), func(layout Layout) bool { return layout.Revision.Number <= c.Revisions[layout.Shard].Number })
+	layouts = slices.DeleteFunc(slices.Clone(layouts), func(layout Layout) bool {
+		return layout.Shard >= c.ShardCount || layout.Revision.Number <= c.Revisions[layout.Shard].Number
+	})
 	merged := c.MergeLayouts(layouts...)
 	for _, layout := range layouts {
 		merged.markUnconfirmed(layout.Shard, 0)

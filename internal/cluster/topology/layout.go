@@ -65,11 +65,11 @@ func (c *Cluster) SumRevisions() (sum uint64) {
 }
 
 // MergeLayouts returns the cluster with those of layouts that are newer than its own, or c itself if none is.
-// Each layout must belong to c.Incarnation, and have passed CheckLayout or DecodeLayout.
+// Each layout must belong to c.Incarnation, and have passed CheckLayout or DecodeLayout. Only a document adds shards, so it ignores further ones.
 func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
 	newer := map[int]Layout{}
 	for _, layout := range layouts {
-		if layout.Revision.Number >= c.getMinAcceptedRevision(layout.Shard) && layout.Revision.Number > newer[layout.Shard].Revision.Number {
+		if layout.Shard < c.ShardCount && layout.Revision.Number >= c.getMinAcceptedRevision(layout.Shard) && layout.Revision.Number > newer[layout.Shard].Revision.Number {
 			newer[layout.Shard] = layout
 		}
 	}

@@ -22,6 +22,7 @@ type clusterFile struct {
 	ClusterID          string         `toml:"cluster_id"`
 	Incarnation        string         `toml:"incarnation"`
 	ShardCount         int            `toml:"shard_count"`
+	InitialShardCount  int            `toml:"initial_shard_count"`
 	ReplicaCount       int            `toml:"replica_count"`
 	ReadMode           string         `toml:"read_mode"`
 	RequestTimeout     string         `toml:"request_timeout"`
@@ -182,6 +183,7 @@ func (b *builder) addSettings(f *clusterFile) {
 	}
 	b.checkName("cluster_id", f.ClusterID)
 	b.checkRange("shard_count", int64(f.ShardCount), 1, slot.Count)
+	b.checkRange("initial_shard_count", int64(f.InitialShardCount), 0, slot.Count)
 	b.checkRange("replica_count", int64(f.ReplicaCount), 1, MaxReplicaCount)
 	b.checkRange("memory_limit_mib", f.MemoryLimitMiB, 1, MaxMemoryLimitMiB)
 	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeClientLease && f.ReadMode != ReadModeQuorum {
@@ -192,7 +194,7 @@ func (b *builder) addSettings(f *clusterFile) {
 		b.rejectValue("security_directory", f.SecurityDirectory, "must be a path of at most %d printable ASCII characters", maxPathLength)
 	}
 	b.cluster = Cluster{
-		ID: f.ClusterID, ShardCount: f.ShardCount, ReplicaCount: f.ReplicaCount,
+		ID: f.ClusterID, ShardCount: f.ShardCount, InitialShardCount: f.InitialShardCount, ReplicaCount: f.ReplicaCount,
 		IsQuorumRead:        f.ReadMode == ReadModeQuorum,
 		RequiresClientLease: f.ReadMode == ReadModeClientLease,
 		RequestTimeout:      b.parseDuration("request_timeout", f.RequestTimeout, time.Millisecond),

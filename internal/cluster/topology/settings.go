@@ -62,7 +62,9 @@ func addSettingFields(fields map[string]reflect.Value, prefix string, table refl
 }
 
 func (f *clusterFile) listSettingFields() map[string]reflect.Value {
-	return addSettingFields(map[string]reflect.Value{}, "", reflect.ValueOf(f).Elem())
+	fields := addSettingFields(map[string]reflect.Value{}, "", reflect.ValueOf(f).Elem())
+	delete(fields, "initial_shard_count") // It describes the shards.
+	return fields
 }
 
 // getSettingsFile returns the cluster's file without machines and shards.
@@ -109,6 +111,7 @@ func (c *Cluster) WithSettings(settings Settings) (*Cluster, error) {
 	b.addSettings(file)
 	b.addTiming(file.Timing)
 	result := &b.cluster
+	result.ShardCount = c.ShardCount
 	result.Machines, result.Nodes, result.PreferredLeaders, result.Revisions, result.Slots = c.Machines, c.Nodes, c.PreferredLeaders, c.Revisions, c.Slots
 	result.BaseDirectory, result.Incarnation, result.Unconfirmed, result.SlotVersions = c.BaseDirectory, c.Incarnation, c.Unconfirmed, c.SlotVersions
 	b.checkMachinePorts()

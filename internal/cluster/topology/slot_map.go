@@ -10,7 +10,7 @@ func (c *Cluster) BuildSlotMap() *slot.Map {
 // ListSlotClaims returns a new slice whose claims cover every slot once.
 func (c *Cluster) ListSlotClaims() []slot.Claim {
 	if c.Slots == nil {
-		return slot.NewEvenMap(c.ShardCount).ListClaims()
+		return slot.NewEvenMap(min(c.ShardCount, c.GetInitialShardCount())).ListClaims()
 	}
 	claims := make([]slot.Claim, len(c.Slots))
 	for shard, slots := range c.Slots {

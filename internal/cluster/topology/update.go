@@ -53,7 +53,7 @@ func (c *Cluster) checkSet(set LayoutSet) error {
 		return fmt.Errorf("format version %d and cluster ID %q differ from the expected %d and %q", set.FormatVersion, set.ClusterID, formatVersion, c.ID)
 	}
 	for _, layout := range slices.Concat(set.Layouts, set.UnconfirmedLayouts) {
-		if err := c.CheckLayout(layout); err != nil {
+		if err := c.CheckLayout(layout); err != nil && layout.Shard < c.ShardCount { // MergeLayouts ignores the others.
 			return err
 		}
 	}
@@ -130,14 +130,18 @@ func (c *Cluster) SaveMembersFile(path string) error {
 	return replaceFile(path, data)
 }
 
-// UpdateClusterFile merges the layouts of c into the cluster file at path. It keeps the file's
+// UpdateClusterFile merges the layouts of c, and the shard count of its document, into the cluster file at path. It keeps the file's
 // settings, and writes nothing if the file is current.
 func (c *Cluster) UpdateClusterFile(path string) error {
 	stored, err := LoadCluster(path)
 	if err != nil {
 		return err
 	}
-	merged, err := stored.MergeSet(c.NewLayoutSet(c.ListChangedLayouts()))
+	merged := stored
+	if c.Slots != nil && stored.ID == c.ID && stored.AcceptsIncarnation(c.Incarnation) && stored.GetInitialShardCount() == c.GetInitialShardCount() {
+		merged = stored.WithShardCount(c.ShardCount, c.GetLayout)
+	}
+	merged, err = merged.MergeSet(c.NewLayoutSet(c.ListChangedLayouts()))
 	if err != nil || merged == stored {
 		return err
 	}

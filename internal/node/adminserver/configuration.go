@@ -29,7 +29,7 @@ type ConfigurationBackend interface {
 // reconcilerPaths are open to a machine's certificate, because any supervisor may run the reconciler.
 var reconcilerPaths = []string{
 	adminapi.ConfigurationPath, adminapi.OfferPath, adminapi.MembersPath, adminapi.RebalancePath,
-	adminapi.QuorumPath, adminapi.ReleaseStopPath, adminapi.StopPath, adminapi.RestartMarkPath, adminapi.MovePath, adminapi.MoveStepPath,
+	adminapi.QuorumPath, adminapi.ReleaseStopPath, adminapi.StopPath, adminapi.RestartMarkPath, adminapi.MovePath, adminapi.MoveStepPath, adminapi.FoundingPath,
 }
 
 func (h *handler) addConfigurationRoutes() {

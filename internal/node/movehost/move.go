@@ -29,6 +29,7 @@ type hostedMove struct {
 	mover    *mover.Mover
 	target   *slotlink.Link
 	exportID uint64
+	client   slotlink.Client
 	// cancellation ends with the first requestCancellation, or with the host.
 	cancellation        context.Context
 	requestCancellation context.CancelCauseFunc
@@ -48,7 +49,7 @@ func (h *Host) newMove(plan mover.Plan) (m *hostedMove, err error) {
 	client := h.newClient(view, h.self.Machine)
 	source, target := slotlink.New(h.ctx, client, h.self.Shard, h.listNodes), slotlink.New(h.ctx, client, plan.TargetShard, h.listNodes)
 	source.MaxReportAge, target.MaxReportAge = reportInterval, reportInterval
-	m.target = target
+	m.client, m.target = client, target
 	var detector congestionDetector
 	m.mover, err = mover.New(mover.Options{
 		Plan: plan, Source: localSource{meteredShard{source, m}}, Target: meteredShard{target, m},
@@ -68,6 +69,7 @@ func readSample(link *slotlink.Link) latencySample {
 
 func (m *hostedMove) runToEnd() {
 	defer close(m.ended)
+	defer m.client.CloseIdleConnections() // The target of many moves would reach its limit of connections.
 	defer m.mover.Close()
 	defer m.requestCancellation(nil)
 	for startTime := time.Now(); m.host.ctx.Err() == nil; {

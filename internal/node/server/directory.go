@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -57,6 +58,10 @@ func newDirectory(cluster *topology.Cluster) *directory {
 // setCluster rebuilds only the shards that have changed, because every node runs it for every change.
 func (d *directory) setCluster(cluster *topology.Cluster) {
 	previous := d.cluster
+	if cluster.ShardCount != previous.ShardCount {
+		*d = *newDirectory(cluster)
+		return
+	}
 	d.cluster = cluster
 	for shard, revision := range cluster.Revisions {
 		if revision == previous.Revisions[shard] {
@@ -105,7 +110,9 @@ func (s *NodeServer) SetCluster(cluster *topology.Cluster) {
 		s.options.Cluster = new(*s.options.Cluster)
 		s.options.Cluster.MemoryLimit = cluster.MemoryLimit
 	}
-	s.slotMaps = slotMapCache{}
+	if s.slotMaps = (slotMapCache{}); s.slotMap.CountShards() != cluster.ShardCount {
+		s.SetSlotMap(slot.NewClaimedMap(cluster.ShardCount, append(cluster.ListSlotClaims(), s.slotMap.ListClaims()...)))
+	}
 	self := s.directory.findNode(s.self.id)
 	s.self = cmp.Or(self, s.self)
 	s.sessions.SetRemoved(self == nil)

@@ -47,15 +47,14 @@ func (s *NodeServer) setRetention(write *kv.Command) {
 	write.HasExactRetention = s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion
 }
 
-// QueueRequest implements Session. It redirects a request that belongs to another shard, unless that
-// shard may just have released its slot to this one.
+// QueueRequest implements Session. It redirects a request that belongs to another shard.
 func (n *nodeSession) QueueRequest(request *DataRequest) error {
 	s, keySlot := n.server, request.Slot
 	isWrite := request.write != nil || request.transaction != nil
 	n.countDataRequest(isWrite)
 	if keySlot == NoSlot {
 		keySlot = 0
-	} else if !s.slots.Contains(keySlot) && s.replica.GetState().GetSlotPhase(keySlot) != kv.PhaseFollowing {
+	} else if !s.slots.Contains(keySlot) && !n.MustQueueForOtherShard(keySlot, isWrite) {
 		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, sessionHost{s}.FindSlotOwner(keySlot))
 		if request.FilterReply != nil {
 			s.reply = request.FilterReply(nil, s.reply)

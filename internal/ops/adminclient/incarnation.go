@@ -35,6 +35,9 @@ func (c *Client) beginInitIncarnation(ctx context.Context, statuses NodeStatuses
 
 // AssignIncarnation lets the empty ones of nodes, to which statuses is parallel, take incarnation in place of their machines'. It then calls SaveIncarnation.
 func (c *Client) AssignIncarnation(ctx context.Context, incarnation raft.HistoryID, nodes []topology.Node, statuses NodeStatuses) error {
+	if err := c.cluster.CheckNotResized(); err != nil {
+		return err
+	}
 	err := runConcurrently(len(nodes), func(index int) error {
 		if !statuses[index].Replica.IsEmpty {
 			return nil

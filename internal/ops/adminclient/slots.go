@@ -17,11 +17,13 @@ func (c *Client) ConnectShard(ctx context.Context, shard int) *slotlink.Link {
 	return slotlink.New(ctx, c, shard, c.cluster.GetShardNodes)
 }
 
-// CollectSlotReports returns the report of each shard's leader.
+// CollectSlotReports returns the report of each shard's leader, or the zero value for a starting shard.
 func (c *Client) CollectSlotReports(ctx context.Context) ([]adminapi.SlotReport, error) {
 	reports := make([]adminapi.SlotReport, c.cluster.ShardCount)
 	return reports, runConcurrently(len(reports), func(shard int) (err error) {
-		reports[shard], err = c.ConnectShard(ctx, shard).ReadReport()
+		if !c.cluster.IsShardStarting(shard) {
+			reports[shard], err = c.ConnectShard(ctx, shard).ReadReport()
+		}
 		return err
 	})
 }
@@ -58,3 +60,11 @@ func (c *Client) sendIdempotentCommand(ctx context.Context, node topology.Node, 
 	request.Header["Idempotency-Key"] = nil // As in fetchIndex.
 	return fetchResult(c.pooled, node, request, result)
 }
+
+// FoundShard sends request to a node of a starting shard.
+func (c *Client) FoundShard(ctx context.Context, node topology.Node, request adminapi.FoundingRequest) error {
+	return c.sendCommand(ctx, node, adminapi.FoundingPath, request)
+}
+
+// CloseIdleConnections implements slotlink.Client.
+func (c *Client) CloseIdleConnections() { c.pooled.CloseIdleConnections() }

@@ -30,8 +30,10 @@ type ShardStatus struct {
 	// Leader is the responding leader of the highest term, or raft.None.
 	Leader raft.NodeID `json:"leader"`
 	// IsServing is true if Leader can answer reads.
-	IsServing bool           `json:"is_serving"`
-	Members   []MemberStatus `json:"members"`
+	IsServing bool `json:"is_serving"`
+	// IsStarting is topology.Cluster.IsShardStarting. Such a shard has no problems, and counts as available.
+	IsStarting bool           `json:"is_starting,omitempty"`
+	Members    []MemberStatus `json:"members"`
 }
 
 // MemberStatus holds either the status of a node or the reason why it is unknown.
@@ -79,7 +81,7 @@ func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*a
 		}
 		return nil
 	})
-	result := ShardStatus{Shard: shard, Members: members}
+	result := ShardStatus{Shard: shard, IsStarting: c.cluster.IsShardStarting(shard), Members: members}
 	var leaderTerm raft.Term
 	for _, member := range members {
 		if status := member.Status; status != nil && status.Replica.Role == raft.RoleLeader && status.Replica.Term >= leaderTerm {
@@ -108,9 +110,12 @@ func (c *Client) WaitForLeader(ctx context.Context, shard int) (leader topology.
 	return leader, err
 }
 
-// WaitUntilServing waits until each shard has been seen with a lease.
+// WaitUntilServing waits until each shard that is not starting has been seen with a lease.
 func (c *Client) WaitUntilServing(ctx context.Context) error {
 	return runConcurrently(c.cluster.ShardCount, func(shard int) error {
+		if c.cluster.IsShardStarting(shard) {
+			return nil
+		}
 		_, err := c.WaitForLeader(ctx, shard)
 		return err
 	})
@@ -120,7 +125,7 @@ func (c *Client) WaitUntilServing(ctx context.Context) error {
 func (s ClusterStatus) CheckServing() error {
 	var failures []error
 	for _, shard := range s.Shards {
-		if !shard.IsServing {
+		if !shard.IsServing && !shard.IsStarting {
 			failures = append(failures, fmt.Errorf("shard %d: %s", shard.Shard, shard.DescribeProblems()))
 		}
 	}

@@ -49,10 +49,10 @@ func (s ClusterStatus) ListProblems() (problems health.Problems) {
 // CountAvailable returns the numbers of shards that answer reads, and that commit writes.
 func (s ClusterStatus) CountAvailable() (readableCount, writableCount int) {
 	for _, shard := range s.Shards {
-		if shard.CanRead() {
+		if shard.CanRead() || shard.IsStarting {
 			readableCount++
 		}
-		if shard.CanWrite() {
+		if shard.CanWrite() || shard.IsStarting {
 			writableCount++
 		}
 	}
@@ -63,7 +63,7 @@ func (s ClusterStatus) CountAvailable() (readableCount, writableCount int) {
 func (s ClusterStatus) CheckAvailable() error {
 	var failures []error
 	for _, shard := range s.Shards {
-		if shard.IsServing && !shard.CanWrite() {
+		if shard.IsServing && !shard.CanWrite() && !shard.IsStarting {
 			failures = append(failures, fmt.Errorf("shard %d: %s", shard.Shard, shard.DescribeHealth()))
 		}
 	}

@@ -33,6 +33,9 @@ func (s ShardStatus) MarshalJSON() ([]byte, error) {
 
 // ListProblems merges the findings of all members.
 func (s ShardStatus) ListProblems() (problems health.Problems) {
+	if s.IsStarting {
+		return nil
+	}
 	// Of two reports of one problem the first is kept, and the leader's has more detail.
 	if leader := s.FindLeaderMember(); leader != nil {
 		problems = health.ListProblems(leader.Status)
@@ -103,6 +106,7 @@ func (s ShardStatus) DescribeProblems() string {
 func (s ShardStatus) DescribeHealth() string {
 	description := s.DescribeProblems()
 	switch {
+	case s.IsStarting:
 	case !s.CanRead():
 		return "no reads or writes: " + description
 	case !s.CanWrite():
@@ -112,6 +116,9 @@ func (s ShardStatus) DescribeHealth() string {
 }
 
 func (s ShardStatus) joinProblems(problems health.Problems) string {
+	if s.IsStarting {
+		return "starting, without slots"
+	}
 	descriptions := s.describeRefusals()
 	for _, problem := range problems {
 		descriptions = append(descriptions, problem.String())

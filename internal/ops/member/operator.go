@@ -228,7 +228,7 @@ func (o *Operator) runLimited(ctx context.Context, count int, run func(ctx conte
 // ApplyChange applies a new plan that fillPlan has completed. The last request of an interrupted run of
 // the same command can take effect at any later time, and then requires another plan.
 func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) error {
-	if err := adminclient.RunLimited(ctx, o.fileCluster.ShardCount, o.fileCluster.ShardCount, func(ctx context.Context, shard int) error {
+	if err := adminclient.RunLimited(ctx, min(o.fileCluster.ShardCount, o.GetCluster().ShardCount), o.fileCluster.ShardCount, func(ctx context.Context, shard int) error {
 		return o.checkFileLayout(ctx, o.fileCluster.GetLayout(shard))
 	}); err != nil {
 		return err

@@ -172,7 +172,7 @@ func (p *Plan) AddNode(shard int, machine topology.Machine) error {
 // isLatestAddition reports whether node is the last that a command has added to its shard.
 func (p *Plan) isLatestAddition(node topology.Node) bool {
 	layout := p.cluster.GetLayout(node.Shard)
-	return layout.Revision.Number > 0 && node.ID == layout.GetLastNodeID() && int(node.ID) > p.cluster.ShardCount*p.cluster.ReplicaCount
+	return layout.Revision.Number > 0 && node.ID == layout.GetLastNodeID() && int(node.ID) > p.cluster.GetInitialShardCount()*p.cluster.ReplicaCount
 }
 
 // findFormerShard returns the shard whose log records the removal of the voter id. The numbering of nodes has gaps, so it proves nothing.
@@ -257,12 +257,18 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 	if node, found := p.cluster.FindNode(replaced); found && node.IsLearner {
 		replaced = node.Replaces
 	}
-	target.Nodes = append(target.Nodes, topology.Node{
-		ID: id, Shard: shard, Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost, Zone: machine.Zone, Replaces: replaced,
+	added := p.newNode(id, shard, machine)
+	added.Replaces = replaced
+	target.Nodes = append(target.Nodes, added)
+	return nil
+}
+
+func (p *Plan) newNode(id raft.NodeID, shard int, machine topology.Machine) topology.Node {
+	return topology.Node{
+		ID: id, Shard: shard, Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost, Zone: machine.Zone,
 		ClientPort: p.allocatePort(machine.Host), PeerPort: p.allocatePort(machine.Host), AdminPort: p.allocatePort(machine.Host),
 		IsDrained: slices.ContainsFunc(p.cluster.GetMachineNodes(machine.Name), func(node topology.Node) bool { return node.IsDrained }),
-	})
-	return nil
+	}
 }
 
 func (p *Plan) allocatePort(host string) int {

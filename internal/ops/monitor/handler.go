@@ -98,9 +98,11 @@ func findRequiredRole(path string) security.Role {
 	return security.RoleReadOnly
 }
 
+// queryMachine omits the nodes of starting shards, which would make the machine unready and raise alerts.
 func (h *handler) queryMachine() []nodeSample {
 	client := h.GetClient()
-	return queryNodes(client, client.GetCluster().GetMachineNodes(h.Machine.Name))
+	cluster := client.GetCluster()
+	return queryNodes(client, slices.DeleteFunc(cluster.GetMachineNodes(h.Machine.Name), func(node topology.Node) bool { return cluster.IsShardStarting(node.Shard) }))
 }
 
 // queryOverview does not use a request's context, because other requests share the result.

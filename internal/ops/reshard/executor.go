@@ -26,7 +26,7 @@ type executor struct{ *reconciler.Run }
 // ExecutePlan is the reconciler.Executor of configuration.KindSlots.
 func ExecutePlan(ctx context.Context, run *reconciler.Run) error {
 	e := executor{run}
-	for _, phase := range []func(context.Context) error{e.adoptTables, e.runMoves, e.waitForPurges} {
+	for _, phase := range []func(context.Context) error{e.adoptTables, e.runMoves, e.waitForPurges, e.retireShards} {
 		if err := phase(ctx); err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func (e executor) retryStep(ctx context.Context, subject string, attempt func() 
 
 // retryForShards calls retryStep for the first shardCount shards. A cancellation of the plan ends it without an error.
 func (e executor) retryForShards(ctx context.Context, shardCount int, attempt func(ctx context.Context, client *adminclient.Client, shard int) error) error {
-	return adminclient.RunLimited(ctx, shardCount, DefaultParallelism, func(ctx context.Context, shard int) error {
+	return adminclient.RunLimited(ctx, shardCount, shardCount, func(ctx context.Context, shard int) error {
 		return e.retryStep(ctx, configuration.FormatShard(shard), func() error {
 			if client := e.GetClient(); e.isActive(client.GetDocument()) && client.GetDocument().FindShard(shard) != nil {
 				return attempt(ctx, client, shard)
@@ -78,8 +78,14 @@ func (e executor) adoptTable(ctx context.Context, client *adminclient.Client, sh
 	if recorded.SlotVersion > 0 {
 		return nil
 	}
+	if recorded.IsStarting() {
+		if err := e.foundShard(ctx, shard); err != nil {
+			return err
+		}
+	}
 	report, err := link.ReadReport()
-	if _, leader := link.GetLastReport(); err == nil && len(report.Runs) == 0 {
+	_, leader := link.GetLastReport()
+	if err == nil && len(report.Runs) == 0 {
 		if _, err = client.OfferDocument(ctx, []topology.Node{leader}, client.GetDocument()); err == nil {
 			_, err = link.ProposeStep(kv.MoveStep{Kind: kv.StepAdopt, ID: configuration.AdoptionID, Epoch: report.Term.GetEpoch(), Slots: recorded.Slots})
 		}
@@ -90,9 +96,18 @@ func (e executor) adoptTable(ctx context.Context, client *adminclient.Client, sh
 	if report, _ = link.GetLastReport(); len(report.Runs) == 0 {
 		return errors.New("the leader has not created the slot table")
 	}
-	return e.UpdatePlan(ctx, func(document *configuration.Document, _ *configuration.Plan) {
-		document.RecordClaims(report.BuildClaim(shard))
+	err = e.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
+		if current := document.FindShard(shard); current != nil && current.SlotVersion == 0 && report.Epoch >= current.FoundingEpoch && current.Layout.FindNode(leader.ID) != nil {
+			if current.IsStarting() {
+				plan.AddProgress(1, fmt.Sprintf("started shard %d", shard))
+			}
+			document.RecordClaims(report.BuildClaim(shard))
+		}
 	})
+	if current := e.GetClient().GetDocument().FindShard(shard); err == nil && current != nil && current.SlotVersion == 0 {
+		return errors.New("another attempt to start the shard has replaced this one")
+	}
+	return err
 }
 
 // waitForPurges lets the plan end when the sources have freed their memory, and their counts of keys are exact again.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -24,17 +25,21 @@ type survey struct {
 	// dataSizes is indexed by shard. memoryLimit is the lowest of any node.
 	dataSizes   []int64
 	memoryLimit int64
-	// runningMachines holds the names of those with a responding node.
-	runningMachines map[string]bool
+	// spareSizes holds the memory that each machine can still use, if it reports that.
+	spareSizes map[string]int64
 }
 
 // surveyShards returns an error unless every shard can take part in a move, and has the slots that document records.
 func surveyShards(ctx context.Context, client *adminclient.Client, document *configuration.Document) (survey, error) {
-	s, status := survey{memoryLimit: math.MaxInt64, runningMachines: map[string]bool{}}, client.GetClusterStatus(ctx)
+	s, status := survey{memoryLimit: math.MaxInt64, spareSizes: map[string]int64{}}, client.GetClusterStatus(ctx)
 	if err := status.CheckServing(); err != nil {
 		return s, err
 	}
 	for _, shard := range status.Shards {
+		if shard.IsStarting {
+			s.dataSizes = append(s.dataSizes, 0)
+			continue
+		}
 		if err := s.addShard(shard); err != nil {
 			return s, fmt.Errorf("slot moves need release 0.4.0 on every machine: %w", err)
 		}
@@ -66,7 +71,10 @@ func (s *survey) addShard(shard adminclient.ShardStatus) error {
 		if member.Status.Replica.SupportedFeatureVersion < raft.FeatureVersionMoves {
 			return fmt.Errorf("node %d on %s runs %s", member.ID, member.Machine, member.Status.Metrics.Version)
 		}
-		s.runningMachines[member.Machine], s.memoryLimit = true, min(s.memoryLimit, int64(member.Status.Counters["memory_limit_bytes"]))
+		if memory := member.Status.Replica.MachineMemory; memory.LimitName != "" {
+			s.spareSizes[member.Machine] = memory.AvailableBytes - memory.RequiredBytes
+		}
+		s.memoryLimit = min(s.memoryLimit, int64(member.Status.Counters["memory_limit_bytes"]))
 	}
 	leader := shard.FindLeaderMember().Status.Replica
 	if s.dataSizes = append(s.dataSizes, leader.MemoryBytes); leader.FeatureVersion < raft.FeatureVersionMoves {
@@ -85,6 +93,22 @@ func (s *survey) checkMemory(document *configuration.Document, moves []configura
 	for _, move := range moves {
 		if size := sizes[move.TargetShard]; size > s.memoryLimit {
 			return fmt.Errorf("%w: shard %d would hold about %.1f MiB, and memory_limit_mib is %d", replica.ErrImportTooLarge, move.TargetShard, float64(size)/mebibyte, s.memoryLimit/mebibyte)
+		}
+	}
+	return nil
+}
+
+// checkHostMemory returns an error if a host lacks the memory for its nodes of layouts, even without data.
+func (s *survey) checkHostMemory(cluster *topology.Cluster, layouts []topology.Layout) error {
+	const processSize = 16 * mebibyte
+	neededSizes := map[string]int64{}
+	for _, layout := range layouts {
+		for _, node := range layout.Nodes {
+			host := topology.NormalizeHost(node.Host)
+			neededSizes[host] += processSize + cluster.ComputeFeedCapacity()
+			if spareSize, isKnown := s.spareSizes[node.Machine]; isKnown && neededSizes[host] > spareSize {
+				return fmt.Errorf("machine %s has %d MiB of memory to spare, which suffices for no more than %d shards", node.Machine, max(0, spareSize)/mebibyte, layout.Shard)
+			}
 		}
 	}
 	return nil

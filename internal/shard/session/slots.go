@@ -26,6 +26,13 @@ func (g *Group) mayWriteSlot(r *Request) bool {
 	return !g.Replica.GetState().HasSlotTable() || g.Replica.ServesSlot(r.slot) && (!g.Replica.IsSlotChanging(r.slot) || defect.Move == defect.WriteBehindRelease)
 }
 
+// MustQueueForOtherShard reports whether a request needs the session although the slot map names another shard. That shard may
+// just have released the slot to this one. And a gateway resends a redirected write, which no later one must pass if the slot arrives.
+func (s *Session) MustQueueForOtherShard(number int, isWrite bool) bool {
+	state := s.group.Replica.GetState()
+	return state.GetSlotPhase(number) == kv.PhaseFollowing || state.HasSlotTable() && isWrite && s.library.ResendsUncertainWrites
+}
+
 // holdOrRefuseSlot handles a head request whose slot is unavailable, and reports whether it was answered.
 func (s *Session) holdOrRefuseSlot() bool {
 	g, r := s.group, s.queue.head
