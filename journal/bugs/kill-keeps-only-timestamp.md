@@ -9,7 +9,7 @@
 **Fix.** If no synced batch or earlier announcement is younger than 125 ms, the goroutine of a write first puts the time into the label. A modification up to 250 ms after that time is explained.
 The label needs no sync: ext4 and XFS commit metadata in order, so a durable timestamp implies the earlier label. Letting the majority clear itself was rejected, because it serves stale data after a restore on every holder.
 
-**Tests.** `TestInterruptedWriteThatKeepsOnlyItsTimestampCausesNoSuspicion`, `TestAnnouncedWriteDoesNotExplainALaterRestore` and `TestWriteAfterAnIdlePeriodIsAnnouncedInTheLabel`. The simulator announces no writes.
+**Tests.** `TestInterruptedWriteThatKeepsOnlyItsTimestampCausesNoSuspectedRollback`, `TestAnnouncedWriteDoesNotExplainALaterRestore` and `TestWriteAfterAnIdlePeriodIsAnnouncedInTheLabel`. The simulator announces no writes.
 Before the fix, 17 kills of 12 shards of three nodes stopped one shard, and 10 kills of 16 shards of one node stopped three. The shutdown ioctl stopped none, and XFS showed none.
 A script that aims the kills stopped a shard at its first restart, and none in 30 restarts of eight shards after the fix.
 

@@ -19,20 +19,20 @@ func MarkPermanent(err error) error { return permanentError{err} }
 // result of MarkPermanent. If ctx is done first, the error includes the last failure that ctx did not cause.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 	const minDelay, maxDelay = 5 * time.Millisecond, 100 * time.Millisecond
-	var lastFailure error
-	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
-		err := attempt()
+	var err, lastFailure error
+	isDone := clock.PollUntil(ctx, minDelay, maxDelay, func() bool {
+		err = attempt()
 		if permanent, isPermanent := errors.AsType[permanentError](err); isPermanent {
-			return permanent.error
-		}
-		if err == nil || errors.Is(err, ErrAccessDenied) {
-			return err
+			err = permanent.error
+			return true
 		}
 		if lastFailure == nil || ctx.Err() == nil {
 			lastFailure = err
 		}
-		if !clock.SleepUntilDone(ctx, delay) {
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)
-		}
+		return err == nil || errors.Is(err, ErrAccessDenied)
+	})
+	if !isDone {
+		return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)
 	}
+	return err
 }

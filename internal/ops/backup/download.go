@@ -164,15 +164,19 @@ func (d *shardDownload) waitForSnapshot(ctx context.Context, source topology.Nod
 }
 
 // pollUntil calls check until it returns true or an error. After timeout it reports failure.
-func pollUntil(ctx context.Context, timeout time.Duration, failure string, check func() (bool, error)) error {
+func pollUntil(ctx context.Context, timeout time.Duration, failure string, check func() (bool, error)) (err error) {
 	const pollInterval = 25 * time.Millisecond
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		if isDone, err := check(); isDone || err != nil {
-			return err
+	deadline := time.Now().Add(timeout)
+	hasEnded := clock.PollUntil(ctx, pollInterval, pollInterval, func() (isDone bool) {
+		if time.Now().Before(deadline) {
+			isDone, err = check()
+		} else {
+			err = fmt.Errorf("%s within %v", failure, timeout)
 		}
-		if !clock.SleepUntilDone(ctx, pollInterval) {
-			return context.Cause(ctx)
-		}
+		return isDone || err != nil
+	})
+	if !hasEnded {
+		return context.Cause(ctx)
 	}
-	return fmt.Errorf("%s within %v", failure, timeout)
+	return err
 }

@@ -4,7 +4,7 @@ package raft
 // the shard after a power loss of all nodes. So the node runs the restart check without timeouts: it neither
 // votes nor acknowledges until every voter has answered, and never votes for a log older than the best answer
 // (journal/bugs/late-write-power-loss-stops-shard.md). If a majority is suspected or recovering, no answer
-// may hold its writes, so the suspicion lasts until an operator starts a new epoch.
+// may hold its writes, so the rollback stays suspected until an operator starts a new epoch.
 
 // SuspectRollback follows RestoreState if storage has such evidence.
 func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
@@ -26,7 +26,7 @@ func (g *restartGuard) isBlockedBySuspectedRollback(position Position) bool {
 	return suspectedCount >= membership.CountQuorum() || position.IsBefore(g.check.best)
 }
 
-// resolveSuspectedRollback ends the suspicion once the log is as new as every voter's. If a leader exists
+// resolveSuspectedRollback clears HardState.IsRollbackSuspected once the log is as new as every voter's. If a leader exists
 // although some voter does not answer, the node recovers through that leader instead.
 func (g *restartGuard) resolveSuspectedRollback() {
 	switch {
@@ -37,7 +37,7 @@ func (g *restartGuard) resolveSuspectedRollback() {
 	}
 }
 
-// IsRollbackSuspected is true until the end of a suspicion is durable.
+// IsRollbackSuspected is true until the resolution of a suspected rollback is durable.
 func (c *Core) IsRollbackSuspected() bool {
 	return c.state.IsRollbackSuspected || c.writingState.IsRollbackSuspected || c.stableState.IsRollbackSuspected
 }

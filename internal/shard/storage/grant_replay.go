@@ -71,7 +71,7 @@ func (g *grantWriter) replayItem(item *sharedItem) error {
 	return err
 }
 
-// resumeGrant follows resumeLog. ReleaseGrant is about to add a batch, which a suspicion must outlast.
+// resumeGrant follows resumeLog. ReleaseGrant is about to add a batch, which a suspected rollback must outlast.
 func (s *Store) resumeGrant(replay *logReplay) error {
 	if s.grants.named = replay.last.grant; !s.NamesGrant() || !s.isRollbackSuspected {
 		return nil

@@ -79,7 +79,7 @@ func TestInterruptedManifestUpdateHidesNoOverwrittenSegment(t *testing.T) {
 			node.memory.Crash()
 			node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
 			if !isBeforeRestore {
-				interruptUpdate() // That of a start which records its suspicion.
+				interruptUpdate() // That of a start which records a suspected rollback.
 				node.memory.Crash()
 			}
 			contents, err := node.openAndLoad()
@@ -316,7 +316,7 @@ func TestPowerLossDuringLateWriteCausesNoRecovery(t *testing.T) {
 	}
 }
 
-func TestInterruptedWriteThatKeepsOnlyItsTimestampCausesNoSuspicion(t *testing.T) {
+func TestInterruptedWriteThatKeepsOnlyItsTimestampCausesNoSuspectedRollback(t *testing.T) {
 	for _, idleTime := range []time.Duration{0, 100 * time.Millisecond, 200 * time.Millisecond, time.Hour} {
 		node := newMemoryNode(t, 1)
 		require.NoError(t, node.restartIntact())

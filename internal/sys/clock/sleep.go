@@ -14,3 +14,14 @@ func SleepUntilDone(ctx context.Context, duration time.Duration) (hasElapsed boo
 		return true
 	}
 }
+
+// PollUntil calls isDone until it returns true or ctx is done, and returns its last result.
+// The delay between two calls doubles from minDelay up to maxDelay.
+func PollUntil(ctx context.Context, minDelay, maxDelay time.Duration, isDone func() bool) bool {
+	for delay := minDelay; !isDone(); delay = min(2*delay, maxDelay) {
+		if !SleepUntilDone(ctx, delay) {
+			return false
+		}
+	}
+	return true
+}
