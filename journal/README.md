@@ -164,5 +164,7 @@ Each entry records one decision: the problem, the options with their measurement
 
 - [Directories as layers](package-layout.md)
 - [A review of the structure](code-review.md)
+- [Payloads and parts of the Raft core](raft-core-parts.md)
+- [Adding a command from the architecture page](adding-a-command.md)
 - [Switches that are off by default](switches.md)
 - [Unreleased work after a048044](unreleased-work.md)
