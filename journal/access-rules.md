@@ -6,7 +6,7 @@ A service that sends `AUTHORIZE` needed the role `read-write`, so its leaked sec
 
 ## Decisions
 
-Only the chosen options were built.
+Except where a commit is named, only the chosen options were built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -14,9 +14,9 @@ Only the chosen options were built.
 | Keys | Prefixes, with `{*}` for a hash tag | Plain prefixes: keys such as `{7}card` share none. Globs: a check can take the pattern's size times the key's, and `SCAN` would need a test for the inclusion of two globs |
 | Which commands need a rule? | Derived from the command table: keys, a read, or a role above `read-only` | A second list, which a new command could miss |
 | `SCAN` | Its `MATCH` must begin with an allowed prefix | Filtering the reply: an export by a restricted user would silently be partial |
-| Scripts through a gateway | The gateway sends the rules with the request. They only reduce rights, so the node need not trust the sender | The node looks up the user of `ASUSER`: the two processes can have different versions of the users |
+| Scripts and payments through a gateway | The gateway sends the rules with the request. They only reduce rights, so the node need not trust the sender | The node looks up the user of `ASUSER`: the two processes can have different versions of the users |
 | Read links | Each frame is checked, and a forbidden one is declined. The client then asks the node, which refuses it | No links for restricted users: the payment service is the one that needs them most |
-| `CAPTURE`, `VOID`, `HOLDS` | Checked on the payment's first key. `AUTHORIZE` has needed all keys | Checking the other keys, which only the state machine knows: the rules would be part of each log entry, and a change of rules could leave a hold that its service cannot release |
+| `CAPTURE`, `VOID`, `HOLDS` | A restricted user's log entry carries the prefixes, and the state machine checks the payment's keys. Other entries keep their bytes | Checking only the named key, as commit 2f19a3ff did: a capture forces any excess, so a user could charge an account outside its prefixes through another user's hold. Checking on the leader before the proposal: the hold can still be in flight |
 
 ## What the paths needed
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -124,6 +125,60 @@ func TestRulesApplyAlikeOnNodesAndGateways(t *testing.T) {
 	for _, address := range slices.Backward(addresses) {
 		c.openSessionAt(address, "").expectReplies("AUTH payments "+secret, "WRONGPASS")
 	}
+}
+
+func TestRulesCoverAllKeysOfAPayment(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	addresses := c.listAddresses()
+	admin := c.openSessionAt(addresses[1], "admin")
+	admin.runScript(`
+		MSET {7}card 1000 {7}account 1000 => OK
+		AUTHORIZE 2 {7}card {7}account 10 hotel HOLD 600 => :1
+		AUTHORIZE 2 {7}card {7}account 10 night RAISE hotel => :1
+		AUTHORIZE 2 {7}card {7}account 10 sale => :1`)
+	c.runCommand("user", "add", "cards", "read-write", "--allow", "@read,@write={*}card")
+	for _, address := range addresses[:2] {
+		c.openSessionAt(address, "cards").runScript(`
+			CAPTURE {7}card hotel 900 checkout => NOPERM
+			FCALL capture 1 {7}card hotel 900 checkout => NOPERM
+			VOID {7}card night reversal => NOPERM
+			VOID {7}card sale reversal => NOPERM
+			HOLDS {7}card 0 => NOPERM
+			HOLDS {8}card 0 => $1
+			MULTI => OK
+			VOID {7}card hotel reversal => QUEUED
+			EXEC => -NOPERM
+			MULTI => OK
+			FCALL_RO holds 1 {7}card 0 => QUEUED
+			EXEC => -NOPERM`)
+	}
+	admin.runScript("GET {7}account => 970\nGET {7}card => 970")
+	c.waitForAuditRecord("refusals", `(?s)(user=cards address=\S+ request=void .*){6}`)
+
+	ctx := testcluster.NewContext(t)
+	store, err := client.Dial(ctx, client.Options{
+		Addresses: addresses[:1], GetCredentials: client.NewFileCredentials(c.files.GetAuthorityFile(), "cards", c.files.GetSecretFile("cards")),
+	})
+	require.NoError(t, err)
+	defer store.Close()
+	capture := client.Capture{Key: "{7}card", HoldID: "hotel", RequestID: "checkout", Amount: 50}
+	for range 50 { // Later requests find the links open.
+		_, _, err = store.Get(ctx, "{7}card")
+		require.NoError(t, err)
+		_, _, err = store.Get(ctx, "{7}account")
+		require.ErrorContains(t, err, "NOPERM")
+		_, err = store.Debit(ctx, "{7}account", 1)
+		require.ErrorContains(t, err, "NOPERM")
+		_, err = store.Capture(ctx, capture)
+		require.ErrorContains(t, err, "NOPERM")
+	}
+
+	// The refusal has not used up the ID, and a repeat with other rules is no conflict.
+	c.runCommand("user", "set-rules", "cards", "--allow", "capture={7}")
+	_, err = store.Capture(ctx, capture)
+	require.NoError(t, err)
+	admin.runScript("CAPTURE {7}card hotel 50 checkout => $8\nGET {7}account => 940")
 }
 
 func (s *session) sendFrame(operation readlink.Operation, arguments ...string) readlink.Status {

@@ -1,7 +1,6 @@
 package security
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,31 +8,26 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/keyprefix"
 )
 
-const (
-	// MaxRulesSize bounds the text of one user's rules, and so the time of a check.
-	MaxRulesSize = 4 << 10
-	// anyTag in a prefix stands for one hash tag.
-	anyTag = "{*}"
-)
+// MaxRulesSize bounds the text of one user's rules, and so the time of a check.
+const MaxRulesSize = 4 << 10
 
 // Rules limits a user to commands and key prefixes (journal/access-rules.md). It is immutable. An unrestricted user has nil.
 type Rules struct {
 	text string
 	// prefixes is indexed by the name of a command or of a group of commands.
-	prefixes map[string][]keyPrefix
+	prefixes map[string]keyprefix.List
 }
-
-// keyPrefix holds the literal parts of a prefix, with anyTag between them. Without parts it matches every key.
-type keyPrefix [][]byte
 
 // ParseRules takes rules of the form "COMMAND[,COMMAND...][=PREFIX]". It returns nil for none.
 func ParseRules(texts []string) (rules *Rules, err error) {
 	if len(texts) == 0 {
 		return nil, nil
 	}
-	rules = &Rules{text: strings.Join(texts, "\n"), prefixes: map[string][]keyPrefix{}}
+	rules = &Rules{text: strings.Join(texts, "\n"), prefixes: map[string]keyprefix.List{}}
 	if len(rules.text) > MaxRulesSize {
 		return nil, fmt.Errorf("the rules have %d bytes, the maximum is %d", len(rules.text), MaxRulesSize)
 	}
@@ -46,23 +40,20 @@ func ParseRules(texts []string) (rules *Rules, err error) {
 }
 
 func (r *Rules) addRule(text string) error {
-	names, prefixText, hasPrefix := strings.Cut(text, "=")
-	var prefix keyPrefix
+	names, prefix, hasPrefix := strings.Cut(text, "=")
 	switch {
 	case !utf8.ValidString(text) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }):
 		return errors.New("it must be printable UTF-8")
-	case hasPrefix && prefixText == "":
+	case hasPrefix && prefix == "":
 		return errors.New(`the prefix is empty: omit "=" to allow all keys`)
-	case strings.Contains(strings.ReplaceAll(prefixText, anyTag, ""), "*"):
-		return fmt.Errorf(`a prefix is no pattern: "*" is valid only in %q`, anyTag)
-	case hasPrefix:
-		prefix = bytes.Split([]byte(prefixText), []byte(anyTag))
+	case strings.Contains(strings.ReplaceAll(prefix, keyprefix.AnyTag, ""), "*"):
+		return fmt.Errorf(`a prefix is no pattern: "*" is valid only in %q`, keyprefix.AnyTag)
 	}
 	for name := range strings.SplitSeq(strings.ToLower(names), ",") {
 		if name = strings.TrimSpace(name); name == "" || strings.Trim(name, "@_abcdefghijklmnopqrstuvwxyz") != "" {
 			return errors.New("expected COMMAND[,COMMAND...][=PREFIX]")
 		}
-		r.prefixes[name] = append(r.prefixes[name], prefix)
+		r.prefixes[name] = r.prefixes[name].AppendPrefix(prefix)
 	}
 	return nil
 }
@@ -87,21 +78,8 @@ func (r *Rules) AllowsAnyKey(name string) bool { return len(r.prefixes[name]) > 
 // AllowsKey reports whether a rule has name and a prefix of key. It then allows every key that begins
 // with key too, so only a rule for all keys allows the empty one.
 func (r *Rules) AllowsKey(name string, key []byte) bool {
-	return slices.ContainsFunc(r.prefixes[name], func(prefix keyPrefix) bool { return prefix.matchesKey(key) })
+	return r.prefixes[name].MatchesKey(key)
 }
 
-func (p keyPrefix) matchesKey(key []byte) (isMatch bool) {
-	for index, literal := range p {
-		if index > 0 {
-			tagEnd := bytes.IndexByte(key, '}')
-			if tagEnd < 0 || key[0] != '{' {
-				return false
-			}
-			key = key[tagEnd+1:]
-		}
-		if key, isMatch = bytes.CutPrefix(key, literal); !isMatch {
-			return false
-		}
-	}
-	return true
-}
+// GetPrefixes returns the prefixes of the rules that have name. It must not be modified.
+func (r *Rules) GetPrefixes(name string) keyprefix.List { return r.prefixes[name] }

@@ -81,7 +81,10 @@ func (c *connection) queueProgram(request *DataRequest, program *scriptProgram) 
 	case len(c.node.server.slots) > 0:
 		request.Slot = c.node.server.slots[0].First
 	}
-	c.restrictProgram(request)
+	if program.write == nil {
+		program.access = c.newExecutionAccess()
+		c.forwardRules(request)
+	}
 	return c.session.QueueRequest(request)
 }
 

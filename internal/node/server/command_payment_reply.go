@@ -122,11 +122,18 @@ func readOutcome(output []byte, state *kv.State, r *session.Request) []byte {
 }
 
 func readHolds(output []byte, state *kv.State, r *session.Request) []byte {
+	output, _ = appendHolds(output, state, r, nil) // All keys are allowed.
+	return output
+}
+
+// appendHolds reports whether access allows all keys in the reply.
+func appendHolds(output []byte, state *kv.State, r *session.Request, access kv.KeyAccess) (extended []byte, isAllowed bool) {
 	cursor, err := parseBoundedInteger("cursor", r.Arguments[1], 0, kv.HoldCursorLimit-1)
 	if err != nil {
-		return appendError(output, err)
+		return appendError(output, err), true
 	}
 	var holds []byte
+	isAllowed = true
 	holdCount, now := 0, state.GetTime()
 	next := state.ListHolds(r.Arguments[0], uint64(cursor), holdsPerPage, func(hold *kv.Hold) {
 		holdCount++
@@ -134,9 +141,10 @@ func readHolds(output []byte, state *kv.State, r *session.Request) []byte {
 		holds = appendIntegers(resp.AppendBulk(resp.AppendArrayHeader(holds, 5), hold.ID), hold.Held, hold.Settled, ttl.Milliseconds())
 		holds = resp.AppendArrayHeader(holds, len(hold.Shares))
 		for _, share := range hold.Shares {
+			isAllowed = isAllowed && access.AllowsKey(share.Key)
 			holds = resp.AppendInteger(resp.AppendBulk(resp.AppendArrayHeader(holds, 2), share.Key), share.Held)
 		}
 	})
 	output = resp.AppendBulk(resp.AppendArrayHeader(output, 2), strconv.FormatUint(next, 10))
-	return append(resp.AppendArrayHeader(output, holdCount), holds...)
+	return append(resp.AppendArrayHeader(output, holdCount), holds...), isAllowed
 }

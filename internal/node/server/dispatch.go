@@ -81,6 +81,9 @@ func (c *connection) authorizeCommand(found *command, arguments [][]byte) (*comm
 			err = c.checkAccess(command, arguments)
 		}
 	}
+	if err == nil && command.usesPaymentKeys {
+		command = c.restrictPaymentKeys(command)
+	}
 	return command, arguments, err
 }
 
@@ -106,6 +109,9 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 		if err := c.checkDeadline(request.write); err != nil {
 			return err
 		}
+	}
+	if command.usesPaymentKeys {
+		c.forwardRules(request)
 	}
 	return c.session.QueueRequest(request)
 }

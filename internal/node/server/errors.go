@@ -28,6 +28,7 @@ var (
 var resultErrors = map[kv.ResultKind]error{
 	kv.ResultNotInteger:      errNotInteger,
 	kv.ResultOverflow:        errOverflow,
+	kv.ResultForbidden:       errPaymentKeys,
 	kv.ResultWrongType:       errWrongType,
 	kv.ResultNotFloat:        errNotFloat,
 	kv.ResultNotFinite:       errors.New("increment would produce NaN or Infinity"),

@@ -24,7 +24,7 @@ type scriptProgram struct {
 	runners       *scriptRunners
 	version       resp.Version
 	clientName    string
-	access        *scriptAccess
+	access        *executionAccess
 	steps         []programStep
 	isTransaction bool
 	watches       []kv.Watch
@@ -159,7 +159,7 @@ type scriptRunner struct {
 	engine    *script.Engine
 	workspace *kv.Workspace
 	step      *programStep
-	access    *scriptAccess
+	access    *executionAccess
 	// Scratch space of one command.
 	write       kv.Command
 	read        session.Request

@@ -64,6 +64,8 @@ type command struct {
 	allowedModes connectionMode
 	// hasRequestID is true if every outcome is remembered.
 	hasRequestID bool
+	// usesPaymentKeys is true if the command changes or shows all keys of a payment, and names only the first.
+	usesPaymentKeys bool
 	// appendResult, unless nil, replaces the usual reply to a write.
 	appendResult resultFunc
 
@@ -131,12 +133,12 @@ func init() {
 		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true, hasRequestID: true},
 		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true, hasRequestID: true},
 		{name: "authorize", arity: -5, role: roleWrite, keys: countedKeys, parseWrite: parseAuthorize, isFunction: true, hasRequestID: true},
-		{name: "capture", arity: -5, role: roleWrite, keys: singleKey, parseWrite: parseCapture, isFunction: true, hasRequestID: true},
-		{name: "void", arity: -4, role: roleWrite, keys: singleKey, parseWrite: parseVoid, isFunction: true, hasRequestID: true},
+		{name: "capture", arity: -5, role: roleWrite, keys: singleKey, parseWrite: parseCapture, isFunction: true, hasRequestID: true, usesPaymentKeys: true},
+		{name: "void", arity: -4, role: roleWrite, keys: singleKey, parseWrite: parseVoid, isFunction: true, hasRequestID: true, usesPaymentKeys: true},
 		{name: "setlimit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetLimit, isFunction: true, hasRequestID: true},
 		{name: "balance", arity: 2, role: roleRead, keys: singleKey, read: readBalance, readsOnlyValues: true, isFunction: true},
 		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, readsPayments: true, isFunction: true},
-		{name: "holds", arity: 3, role: roleRead, keys: singleKey, cost: scanCost, read: readHolds, readsPayments: true, isFunction: true},
+		{name: "holds", arity: 3, role: roleRead, keys: singleKey, cost: scanCost, read: readHolds, readsPayments: true, isFunction: true, usesPaymentKeys: true},
 		{name: "fcall", arity: -4, role: roleWrite, keys: functionKeys, callsFunction: true},
 		{name: "fcall_ro", arity: -4, role: roleRead, keys: functionKeys, callsFunction: true},
 

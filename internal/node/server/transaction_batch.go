@@ -39,6 +39,7 @@ func (c *connection) queueBatch(arguments [][]byte, filter session.ReplyFilter) 
 	if batch.program != nil {
 		return c.queueProgram(&batch, batch.program)
 	}
+	c.forwardRules(&batch)
 	return c.session.QueueRequest(&batch)
 }
 

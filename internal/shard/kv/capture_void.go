@@ -5,10 +5,16 @@ import "github.com/bellhaven-pay/leasekv/internal/shard/defect"
 // In this file, s.current is the capture or the void, and s.target the payment that it names.
 
 func (s *State) executeCapture(command *Command) Result {
+	if s.isPaymentForbidden(command) {
+		return Result{Kind: ResultForbidden}
+	}
 	return s.executeOnce(command, kindCapture, (*State).captureHold, (*State).describeSettlement)
 }
 
 func (s *State) executeVoid(command *Command) Result {
+	if s.isPaymentForbidden(command) {
+		return Result{Kind: ResultForbidden}
+	}
 	return s.executeOnce(command, kindVoid, (*State).voidPayment, (*State).describeSettlement)
 }
 

@@ -27,6 +27,7 @@ const (
 	fieldKeepsHold
 	fieldHasLimit
 	fieldAuthorization
+	fieldKeyAccess
 )
 
 // AppendCommand appends the encoding of command, without the fields that its Op does not use.
@@ -96,6 +97,8 @@ func appendFields(buffer []byte, fields []field, command *Command) []byte {
 			buffer = wire.AppendBool(buffer, command.KeepsHold)
 		case fieldAuthorization:
 			buffer = appendAuthorization(buffer, command)
+		case fieldKeyAccess:
+			buffer = appendKeyAccess(buffer, command.KeyAccess)
 		default:
 			panic(fmt.Sprintf("kv: field %d has no encoder", current))
 		}
@@ -134,6 +137,8 @@ func readFields(reader *wire.Reader, fields []field, command *Command) {
 			command.KeepsHold = reader.ReadBool()
 		case fieldAuthorization:
 			readAuthorization(reader, command)
+		case fieldKeyAccess:
+			command.KeyAccess = readKeyAccess(reader)
 		default:
 			panic(fmt.Sprintf("kv: field %d has no decoder", current))
 		}

@@ -100,6 +100,7 @@ type Command struct {
 	// TargetID is the request ID of the payment that the command changes.
 	TargetID    []byte
 	KeyOptions  []KeyOption
+	KeyAccess   KeyAccess
 	Transaction *Transaction
 }
 

@@ -20,9 +20,9 @@ const (
 	// OpAuthorize uses Keys, as many KeyOptions, Amount, Mode, TTL (0 for no hold) and TargetID (empty unless it raises a hold).
 	// It returns Authorization, NoKey, NotInteger, Overflow, NoHold or OtherKeys.
 	OpAuthorize Op = iota + 40
-	// OpCapture uses Keys[0], TargetID, Amount and KeepsHold. It returns Settlement, NoHold or Overflow.
+	// OpCapture uses Keys[0], TargetID, Amount, KeepsHold and KeyAccess. It returns Settlement, NoHold, Overflow or Forbidden.
 	OpCapture
-	// OpVoid uses Keys[0], TargetID and Amount, the most to release. It returns Settlement, NotVoidable, UntrackedDebit or Overflow.
+	// OpVoid uses Keys[0], TargetID, KeyAccess and Amount, the most to release. It returns Settlement, NotVoidable, UntrackedDebit, Overflow or Forbidden.
 	OpVoid
 	// OpExpireHold uses Keys[0] and TargetID. It ends the hold if its deadline has passed, and returns the Integer 1 or 0.
 	OpExpireHold
@@ -45,10 +45,13 @@ func init() {
 			validate: (*Command).validateAuthorize, execute: (*State).executeAuthorize,
 		},
 		OpCapture: {
-			writesWholeSlot: true, fields: slices.Concat(targetFields, []field{fieldKeepsHold}),
+			writesWholeSlot: true, fields: slices.Concat(targetFields, []field{fieldKeepsHold, fieldKeyAccess}),
 			validate: (*Command).validatePayment, execute: (*State).executeCapture,
 		},
-		OpVoid: {writesWholeSlot: true, fields: targetFields, validate: (*Command).validatePayment, execute: (*State).executeVoid},
+		OpVoid: {
+			writesWholeSlot: true, fields: slices.Concat(targetFields, []field{fieldKeyAccess}),
+			validate: (*Command).validatePayment, execute: (*State).executeVoid,
+		},
 		OpExpireHold: {
 			writesWholeSlot: true, fields: []field{fieldRetention, fieldTargetID},
 			validate: (*Command).validatePayment, execute: (*State).executeExpireHold,

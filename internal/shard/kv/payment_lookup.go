@@ -120,9 +120,9 @@ const (
 
 // beginRequest loads the request ID of command into s.current. For useFirst and useBlocked, that is a new payment of kind.
 func (s *State) beginRequest(command *Command, kind paymentKind) requestUse {
-	// The retention is a setting of the leader, and may differ in a repeat.
+	// The retention is a setting of the leader. It and the rules of the user may differ in a repeat.
 	arguments := *command
-	arguments.Retention = 0
+	arguments.Retention, arguments.KeyAccess = 0, nil
 	s.encoding = AppendCommand(s.encoding[:0], &arguments)
 	found := s.loadRequestID(newRequestName(command.Keys[0], command.RequestID), &s.current)
 	return s.current.classifyUse(found && !defect.NoDeduplication, kind, uint32(xxhash.Sum64(s.encoding)))

@@ -54,6 +54,8 @@ const (
 	ResultConflict
 	// ResultMoved means that the shard does not serve the slot of a key. Any command can return it, and it is never remembered.
 	ResultMoved
+	// ResultForbidden means that the payment has a key outside Command.KeyAccess. It is never remembered.
+	ResultForbidden
 )
 
 // Result is the outcome of one Command.
