@@ -27,7 +27,7 @@ been started by it. The arm64 files were built and not run.
 
 | Habit | Why not | Instead |
 |---|---|---|
-| The default `fsGroupChangePolicy` | Emulated: after all pods were killed, the cluster did not become ready within the 35 s allowed | `OnRootMismatch` |
+| The default `fsGroupChangePolicy` | Emulated: after all pods were killed, the cluster did not become ready within the 3 minutes allowed | `OnRootMismatch` |
 | DNS records for ready pods only, and an ordered start | No pod is ready before a majority runs | `publishNotReadyAddresses` and `Parallel` |
 | An `emptyDir` for `/dev/shm` | `fsGroup` can make it group-writable, and the lock tokens are then ignored | The pod's own |
 | A Job for `init` | Run again on lost volumes, it would serve an empty cluster | A command in an admin pod |
@@ -35,6 +35,7 @@ been started by it. The arm64 files were built and not run.
 | One claim for each pod | A restored snapshot would bring its identity file along | A second claim |
 | The admin's Secret as its security directory | `leasekv user add` writes a secret there | A copy in the pod |
 
-Only the first row was tried, on commit 8973abf; the others are reasoned. No container engine was available, so `tools/kubernetes` runs the manifests' commands in namespaces.
+Only the first row was tried; the others are reasoned. No container engine was available, so `tools/kubernetes` runs the manifests' commands in namespaces.
 Its first version skipped every existing volume under `OnRootMismatch`. It now compares the group and mode of the root, as the kubelet's source does, so it would notice if leasekv changed them.
+It also found that `init` takes the users from the operator's file, so the admin's Secret needs `users.toml`.
 kube-apiserver and kube-controller-manager 1.34.3 ran once without a kubelet, and created five pods and ten claims without a warning.
