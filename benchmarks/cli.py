@@ -10,6 +10,7 @@ The groups run in the order given:
   restart      restart of one machine and of all
   backup-load  latency at peak load without a backup, and with one backup after another
   backup       backup and backup verify
+  import       import of a CSV file of --rows further keys with limits, and export
   observe      chaos observe for 2 s, with the check of its history
   faults       local on the loaded directory, now with --enable-faults; every fault; node
   recover      recover, after three machines have lost their data
@@ -45,6 +46,7 @@ MACHINES = [f"m{number}" for number in range(1, REPLICA_COUNT + 1)]
 class Experiment:
     cluster: Cluster
     key_count: int
+    row_count: int
     load_seconds: int
     backup_cpus: str
 
@@ -166,6 +168,16 @@ def measure_backup(experiment: Experiment) -> None:
     experiment.time_program("backup verify", str(experiment.backup_directory))
 
 
+def measure_import(experiment: Experiment) -> None:
+    with (experiment.cluster.work_directory / "limits.csv").open("w") as file:
+        print("card,limit,available", file=file, flush=True)
+        subprocess.run(["awk", f'BEGIN {{ for (i = 0; i < {experiment.row_count}; i++) print "{{" i "}}card,500000," i % 500000 }}'], stdout=file, check=True)
+    experiment.time_operation("import", f"limits.csv --value-column available --limit-column limit --expect-count {experiment.row_count}")
+    experiment.time_operation("export", "--output exported.csv")
+    for path in experiment.cluster.work_directory.glob("*.csv"):
+        path.unlink()
+
+
 def measure_observe(experiment: Experiment) -> None:
     experiment.time_operation("chaos observe", "--duration 2s --keys 100000 --key-prefix other: --output histories")
 
@@ -278,6 +290,7 @@ GROUPS: dict[str, Callable[[Experiment], None]] = {
     "restart": measure_restart,
     "backup-load": measure_backup_under_load,
     "backup": measure_backup,
+    "import": measure_import,
     "observe": measure_observe,
     "faults": measure_faults,
     "recover": measure_recover,
@@ -291,6 +304,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("groups", nargs="*", metavar="group", default=list(GROUPS), help="default: all")
     parser.add_argument("--keys", type=int, default=10_000_000)
+    parser.add_argument("--rows", type=int, default=1_000_000, help="rows of the file of import")
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--load-seconds", type=int, default=10, help="duration of each load of backup-load")
@@ -303,7 +317,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="leasekv-cli-") as directory:
         system = "leasekv-tls" if arguments.tls else "leasekv"
         cluster = Cluster(system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
-        experiment = Experiment(cluster, arguments.keys, arguments.load_seconds, arguments.backup_cpus)
+        experiment = Experiment(cluster, arguments.keys, arguments.rows, arguments.load_seconds, arguments.backup_cpus)
         try:
             print(f"local: {cluster.start_servers():.2f}", flush=True)
             experiment.load_keys()
