@@ -18,8 +18,8 @@ import (
 const (
 	batchRecordCount = 16 << 10
 	batchSize        = 2 << 20
-	// concurrentBatchCount batches are submitted on goroutines of their own, and overlap each other's commits.
-	concurrentBatchCount = 6
+	// Batches are submitted on goroutines of their own. Each waits for its slowest shard, so a larger cluster gets more.
+	minConcurrentBatchCount, maxConcurrentBatchCount = 6, 32
 )
 
 type batch struct {
@@ -30,11 +30,11 @@ type batch struct {
 	processed chan struct{}
 }
 
-// forEachBatch runs process for several batches of source at once, and then finish for each of them in order.
-func forEachBatch(ctx context.Context, source Source, start Position, process func(context.Context, *batch) error, finish func(*batch) error) error {
+// forEachBatch runs process for several batches of r.source at once, and then finish for each of them in order.
+func (r *importRun) forEachBatch(ctx context.Context, start Position, process func(context.Context, *batch) error, finish func(*batch) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// The goroutine of finish holds one more.
-	batches := make(chan *batch, concurrentBatchCount-1)
+	batches := make(chan *batch, min(max(r.Store.CountShards()/2, minConcurrentBatchCount), maxConcurrentBatchCount)-1)
 	group.Go(func() error {
 		defer close(batches)
 		current, size := batch{next: start}, 0
@@ -54,7 +54,7 @@ func forEachBatch(ctx context.Context, source Source, start Position, process fu
 				return context.Cause(ctx)
 			}
 		}
-		err := source.ReadRecords(ctx, start, func(records []Record, next Position) error {
+		err := r.source.ReadRecords(ctx, start, func(records []Record, next Position) error {
 			current.records, current.next = append(current.records, records...), next
 			for _, record := range records {
 				size += len(record.Key) + len(record.Value)

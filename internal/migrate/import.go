@@ -138,7 +138,7 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 		},
 	}
 	writeBatch := func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) }
-	return forEachBatch(ctx, r.source, r.state.Next, writeBatch, func(current *batch) error {
+	return r.forEachBatch(ctx, r.state.Next, writeBatch, func(current *batch) error {
 		addProgress(len(current.records))
 		r.state.Next, r.result.CreatedCount = current.next, createdCount.Load()
 		return SaveState(r.result.StatePath, r.state)
@@ -169,7 +169,7 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 		}
 		return reader.executeAll(ctx, current.records)
 	}
-	return forEachBatch(ctx, r.source, Position{}, compareBatch, func(current *batch) error {
+	return r.forEachBatch(ctx, Position{}, compareBatch, func(current *batch) error {
 		for index, outcome := range current.outcomes {
 			if current.records[index].Unsupported != "" {
 				outcome = OutcomeUnsupported
