@@ -107,12 +107,6 @@ type Client struct {
 	goroutines sync.WaitGroup
 }
 
-// layout is a slot map and the state of each of its shards.
-type layout struct {
-	table  *routing.Table
-	shards []*shard
-}
-
 // Dial fetches the slot map from the first of options.Addresses to answer. ctx limits only this call.
 // It waits up to 5 s longer to compare the clusters of the others, or 1 s once a majority has answered.
 func Dial(ctx context.Context, options Options) (*Client, error) {
@@ -145,11 +139,13 @@ func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolv
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.layout.Store(c.newLayout(table))
+	c.layout.Store(c.newLayout(table, &layout{}))
 	c.goroutines.Go(c.monitorShards)
 	c.goroutines.Go(func() {
 		tracker.TrackCluster(c.ctx, table, layoutObserver{c})
-		c.layout.Load().close(ErrClosed) // No other goroutine replaces the layout.
+		for _, shard := range c.layout.Load().listAllShards() { // No other goroutine replaces the layout.
+			shard.close(ErrClosed)
+		}
 	})
 	return c, nil
 }
@@ -167,20 +163,6 @@ func (c *Client) CountShards() int { return len(c.layout.Load().shards) }
 // FindShard returns the number of the shard that holds key.
 func (c *Client) FindShard(key string) int { return c.selectShard([]byte(key)).number }
 
-func (c *Client) newLayout(table *routing.Table) *layout {
-	return c.completeLayout(table, make([]*shard, len(table.Shards)))
-}
-
-// completeLayout creates the shards that are nil in shards, which has an element for each of table.Shards.
-func (c *Client) completeLayout(table *routing.Table, shards []*shard) *layout {
-	for index, description := range table.Shards {
-		if shards[index] == nil {
-			shards[index] = newShard(c, description)
-		}
-	}
-	return &layout{table: table, shards: shards}
-}
-
 func (c *Client) monitorShards() {
 	ticker := time.NewTicker(routing.MonitorInterval)
 	defer ticker.Stop()
@@ -189,44 +171,9 @@ func (c *Client) monitorShards() {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
-			for _, shard := range c.layout.Load().shards {
+			for _, shard := range c.layout.Load().listAllShards() {
 				shard.runLocked(shard.checkTimeouts)
 			}
 		}
-	}
-}
-
-// layoutObserver implements discovery.Observer.
-type layoutObserver struct{ *Client }
-
-func (c layoutObserver) GetLeader(shardIndex int) string {
-	return c.layout.Load().shards[shardIndex].getLeader()
-}
-
-func (c layoutObserver) CloseConnections(cause error) {
-	for _, shard := range c.layout.Load().shards {
-		shard.runLocked(func() { shard.router.CloseConnections(cause) })
-	}
-}
-
-// AdoptTable keeps the connections and the requests of each shard that has lost no slot.
-func (c layoutObserver) AdoptTable(table *routing.Table) {
-	previous, kept := c.layout.Load(), make([]*shard, len(table.Shards))
-	var obsolete layout
-	for previousIndex, shard := range previous.shards {
-		if index, isFound := table.FindSuccessor(previous.table.Shards[previousIndex]); isFound {
-			kept[index] = shard
-			shard.runLocked(func() { shard.router.SetMembers(table.Shards[index].Addresses) })
-		} else {
-			obsolete.shards = append(obsolete.shards, shard)
-		}
-	}
-	c.layout.Store(c.completeLayout(table, kept))
-	obsolete.close(errors.New("the slots of the shard changed"))
-}
-
-func (l *layout) close(cause error) {
-	for _, shard := range l.shards {
-		shard.close(cause)
 	}
 }

@@ -282,8 +282,6 @@ func TestClientAdoptsAnotherShardCount(t *testing.T) {
 	client := dialMock(t, seed, Options{})
 	seed.setScript(func([]string) string { return "-CLUSTERDOWN x\r\n" })
 	seed.setSlotMap(startMockCluster(t, 2, 1))
-	_, _, err := client.Get(t.Context(), "key")
-	checkError(t, err, ErrNotExecuted)
 	checkGet(t, client, "key")
 }
 

@@ -68,9 +68,9 @@ func TestTimeoutMatchesTheCauseOfFailedHandshakes(t *testing.T) {
 func TestRequestThatExpiresInTheWriterFailsWithoutAnotherEvent(t *testing.T) {
 	dialed := dialMock(t, startMockCluster(t, 1, 1)[0][0], Options{})
 	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, dialShard: dialed.dialShard, debitRetryTimeout: time.Nanosecond}
-	client.layout.Store(client.newLayout(dialed.layout.Load().table))
+	client.layout.Store(client.newLayout(dialed.layout.Load().table, &layout{}))
 	defer client.goroutines.Wait()
-	defer client.layout.Load().close(ErrClosed)
+	defer client.layout.Load().shards[0].close(ErrClosed)
 	_, err := client.Execute(t.Context(), "INCR", "card")
 	require.NoError(t, err)
 	for range 10 {

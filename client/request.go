@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // Reply is a RESP reply. The elements of an array are read with its PopElement method.
@@ -39,7 +41,7 @@ func (f HandlerFunc) HandleReply(reply Reply, err error) { f(reply, err) }
 // maxPooledSize is the largest request buffer that is reused.
 const maxPooledSize = 4 << 10
 
-// request is one command in progress. From shard.submit until isFinished is set, the shard's mutex guards it.
+// request is one command in progress. From shard.submit until isFinished is set, the mutex of getShard guards it.
 type request struct {
 	data           []byte // the encoded command
 	class          routing.Class
@@ -49,6 +51,10 @@ type request struct {
 	timeout        time.Duration // of a write's context, or 0
 	isPooled       bool
 	isSequenceable bool // a write channel may carry it
+
+	// laterShard is nil until the request leaves firstShard with its slot. It changes only under the mutex of the shard that it names.
+	firstShard *shard
+	laterShard atomic.Pointer[shard]
 
 	mayBeExecuted bool // an attempt is in flight, or an earlier one may have taken effect
 	isFinished    bool // the result is decided, or the caller's context has ended
@@ -111,9 +117,16 @@ type completion struct {
 	request *request
 	reply   Reply
 	err     error
+	// transfer, unless nil, replaces the result if another shard takes the request.
+	transfer *transfer
 }
 
 func (c *completion) deliverResult() {
+	if c.transfer != nil {
+		if c.err = c.transfer.submitRequest(); c.err == nil {
+			return
+		}
+	}
 	request := c.request
 	handler := request.handler
 	if request.isPooled && cap(request.data) <= maxPooledSize {
@@ -133,12 +146,25 @@ func (c *Client) Submit(handler Handler, arguments ...[]byte) error {
 		return err
 	}
 	request.handler, request.isPooled = handler, true
-	return c.selectShard(key).submitRequest(request)
+	return c.startRequest(request, nil, slot.ComputeSlot(key))
+}
+
+// startRequest submits a new request to target, or if that is nil to the shard of slotNumber.
+func (c *Client) startRequest(r *request, target *shard, slotNumber int) (err error) {
+	routed := routedRequest{Payload: r, StartTime: c.clock.ReadElapsed(), Timeout: r.timeout, Class: r.class, Slot: uint16(slotNumber)}
+	if target != nil {
+		err = target.submitRequest(routed)
+	} else {
+		err = c.routeRequest(routed)
+	}
+	if err != nil {
+		return notExecutedError{err}
+	}
+	return nil
 }
 
 func (c *Client) selectShard(key []byte) *shard {
-	layout := c.layout.Load()
-	return layout.shards[layout.table.FindShard(key)]
+	return c.selectShardBySlot(uint16(slot.ComputeSlot(key)))
 }
 
 // call is a request whose caller waits for the result.
@@ -164,7 +190,7 @@ func (c *Client) Execute(ctx context.Context, arguments ...string) (Reply, error
 	if err != nil {
 		return Reply{}, err
 	}
-	return call.runCall(ctx, c.selectShard(key))
+	return call.runCall(ctx, c, nil, slot.ComputeSlot(key))
 }
 
 // readShard runs a read command that has no key.
@@ -174,10 +200,11 @@ func readShard(ctx context.Context, shard *shard, class routing.Class, arguments
 	if len(call.request.data) > resp.MaxRequestSize {
 		return Reply{}, newArgumentError("the request has %d bytes, the maximum request size is %d", len(call.request.data), resp.MaxRequestSize)
 	}
-	return call.runCall(ctx, shard)
+	return call.runCall(ctx, shard.client, shard, routing.WholeShard)
 }
 
-func (c *call) runCall(ctx context.Context, shard *shard) (Reply, error) {
+// runCall takes the arguments of Client.startRequest.
+func (c *call) runCall(ctx context.Context, client *Client, target *shard, slotNumber int) (Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return Reply{}, notExecutedError{err}
 	}
@@ -187,13 +214,13 @@ func (c *call) runCall(ctx context.Context, shard *shard) (Reply, error) {
 			c.request.timeout = time.Until(deadline)
 		}
 	}
-	if err := shard.submitRequest(&c.request); err != nil {
+	if err := client.startRequest(&c.request, target, slotNumber); err != nil {
 		return Reply{}, err
 	}
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		if err := shard.cancelRequest(&c.request, ctx.Err()); err != nil {
+		if err := c.request.cancelRequest(ctx.Err()); err != nil {
 			return Reply{}, err // a queue still refers to c, so it is not reused
 		}
 		<-c.done

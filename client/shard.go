@@ -41,37 +41,51 @@ func newShard(client *Client, description routing.Shard) *shard {
 	pipeline := routing.PipelineOptions{
 		ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout, DeduplicatedRetryTimeout: client.debitRetryTimeout,
 	}
-	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
+	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline, RequestSlotMap: client.tracker.RequestSlotMap})
 	s.router.UseLinks(s)
 	s.router.UseWriteLinks(s)
 	return s
 }
 
-func (s *shard) submitRequest(request *request) error {
-	options, totals, now := &s.client.options, s.selectTotals(request), s.ReadClock()
+// submitRequest returns the cause for which the shard does not take routed, which no router holds.
+func (s *shard) submitRequest(routed routedRequest) error {
+	request := routed.Payload
+	options, totals := &s.client.options, s.selectTotals(request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.closeCause != nil {
-		return notExecutedError{s.closeCause}
+		return s.closeCause
 	}
 	if totals.count >= options.MaxPendingCount || totals.size+len(request.data) > options.MaxPendingSize {
-		return notExecutedError{errPendingLimit}
+		return errPendingLimit
 	}
 	totals.count++
 	totals.size += len(request.data)
-	s.router.SubmitRequest(routedRequest{Payload: request, StartTime: now, Timeout: request.timeout, Class: request.class})
+	if request.firstShard == nil {
+		request.firstShard = s
+	} else {
+		request.laterShard.Store(s)
+	}
+	s.router.SubmitRequest(routed)
 	return nil
 }
 
 // cancelRequest ends request and returns its error, or nil if its result is already being delivered.
-func (s *shard) cancelRequest(request *request, cause error) error {
+// It does nothing unless isHeld, which is false after the request has left s.
+func (s *shard) cancelRequest(request *request, cause error) (isHeld bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if request.isFinished {
-		return nil
+	if isHeld = request.getShard() == s; !isHeld || request.isFinished {
+		return isHeld, nil
 	}
 	request.isFinished = true
-	return request.describeFailure(s.explainTimeout(cause))
+	return true, request.describeFailure(s.explainTimeout(cause))
+}
+
+func (s *shard) isClosed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closeCause != nil
 }
 
 func (s *shard) getLeader() string {
@@ -178,7 +192,13 @@ func (s *shard) FailRequest(routed routedRequest, cause error) {
 	}
 	if request := routed.Payload; s.releaseRequest(request) {
 		request.mayBeExecuted = routed.IsUncertain
-		s.failures = append(s.failures, completion{request: request, err: request.describeFailure(cause)})
+		result := completion{request: request, err: request.describeFailure(cause)}
+		if errors.Is(cause, routing.ErrSlotMoved) && routed.Slot != routing.WholeShard {
+			request.isFinished = false
+			request.laterShard.Store(inTransit)
+			result.transfer = &transfer{source: s, routed: routed}
+		}
+		s.failures = append(s.failures, result)
 	}
 }
 
@@ -188,7 +208,10 @@ func (s *shard) RecordRetry(routed routedRequest) { routed.Payload.mayBeExecuted
 func (s *shard) RecordLeaderChange(error) { s.client.tracker.RequestRefresh() }
 
 func (s *shard) checkTimeouts() {
-	s.router.CheckTimeouts()
+	if s.router.CheckTimeouts(); s.router.IsObsolete() {
+		s.closeCause = routing.ErrSlotMoved
+		s.router.Close(s.closeCause)
+	}
 	if s.router.NeedsSlotMap() {
 		s.client.tracker.RequestRefresh()
 	}

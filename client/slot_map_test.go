@@ -43,7 +43,7 @@ func TestClientRoutesByShardNumberInAnySlotMap(t *testing.T) {
 		_, err := client.Execute(t.Context(), "GET", key)
 		require.NoError(t, err)
 		require.Contains(t, shards[expected][0].getCommands("GET"), []string{"GET", key})
-		require.Equal(t, expected != 0, client.selectShard([]byte(key)) == previous[expected], "whether shard %d kept its router", expected)
+		require.Same(t, previous[expected], client.selectShard([]byte(key)), "shard %d must keep its router", expected)
 	}
 	keyCount, err := client.CountKeys(t.Context())
 	require.NoError(t, err)

@@ -72,7 +72,7 @@ func (s *clusterStore) queryNode(ctx context.Context, address string, timeout ti
 		return err
 	}
 	if s.table != nil && !s.table.HasSameRanges(table) {
-		return errors.New("the slot ranges have changed")
+		table = s.table // The keys have its shards, and a slotMapFollower corrects the routes.
 	}
 	if reply, err = connection.Execute(ctx, "COMMAND", "INFO", "debit", "authorize"); err != nil {
 		return err

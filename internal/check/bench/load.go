@@ -27,7 +27,8 @@ type driver interface {
 type Load struct {
 	options       Options
 	store         BatchStore
-	cluster       *clusterStore // nil if Options.Store is set
+	cluster       *clusterStore    // nil if Options.Store is set
+	follower      *slotMapFollower // may be nil
 	hasRequestIDs bool
 	nonce         string
 	keys          *keyspace
@@ -96,6 +97,9 @@ func (l *Load) createDrivers(ctx context.Context) (err error) {
 	var shared caller
 	switch {
 	case l.options.Driver == DriverLoop:
+		if l.follower, err = l.newSlotMapFollower(ctx); err != nil {
+			return err
+		}
 		return l.createLoopDrivers(ctx)
 	case l.options.Store != nil:
 		shared = &storeCaller{l.options.Store, make(chan struct{}, maxStoreCallCount)}
@@ -149,6 +153,9 @@ func (l *Load) Run(ctx context.Context) (*Result, error) {
 	startCPUTime, finishConsumer := getCPUTime(), l.startFeedConsumer(ctx)
 	err := l.runPhase(PhaseLoad, func() error {
 		group, ctx := errgroup.WithContext(ctx)
+		if l.follower != nil {
+			go l.follower.followCluster(ctx, l.drivers)
+		}
 		for _, current := range l.drivers {
 			group.Go(func() error { return current.runLoad(ctx) })
 		}

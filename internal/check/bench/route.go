@@ -17,6 +17,8 @@ type route struct {
 	routers      []*routing.Router[request]
 	nextIndex    int
 	backlogLimit int // of the reads, and of the writes
+	number       int
+	moved        *movedRoutes // is nil until a slot moves
 }
 
 func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *apportioner) *route {
@@ -37,13 +39,17 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 		}
 		return options
 	}
-	r := &route{driver: d, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit)}
+	var requestSlotMap func(address string)
+	if follower := d.load.follower; follower != nil {
+		requestSlotMap = follower.tracker.RequestSlotMap
+	}
+	r := &route{driver: d, number: shard.Number, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit)}
 	for index := range routerCount {
 		if len(gateways) > 0 {
 			shard.Addresses = gateways[index : index+1]
 		}
 		r.routers = append(r.routers, routing.NewRouter(r, shard, routing.Options{
-			Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
+			Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true, RequestSlotMap: requestSlotMap,
 		}))
 	}
 	if d.options.usesReadLinks() {
@@ -55,6 +61,9 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 
 func (r *route) submitRequest(req *request, now time.Duration) {
 	d, class := r.driver, routing.PlainWrite
+	if r.moved != nil {
+		r = r.moved.selectRoute(d, req.slot)
+	}
 	if req.op == opRead {
 		class = routing.Read
 	} else if d.load.hasRequestIDs && d.options.ValueSize == 0 {
@@ -72,7 +81,7 @@ func (r *route) submitRequest(req *request, now time.Duration) {
 		return
 	}
 	d.pendingCount++
-	router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class})
+	router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class, IsUncertain: req.isUncertain, Slot: req.slot})
 }
 
 func (r *route) ReadClock() time.Duration { return time.Since(r.driver.createTime) }
@@ -88,7 +97,10 @@ func (r *route) FailRequest(routed routedRequest, err error) {
 		cause = FailureTimeout
 	}
 	routed.Payload.isUncertain = routed.IsUncertain
-	r.driver.pendingCount--
+	if r.driver.pendingCount--; errors.Is(err, routing.ErrSlotMoved) {
+		r.submitRequest(&routed.Payload, r.driver.load.getTime()) // It selects another router.
+		return
+	}
 	r.driver.failRequest(&routed.Payload, cause, r.driver.load.getTime())
 }
 

@@ -37,10 +37,10 @@ type request struct {
 	key          keyID
 	floor        version // the key's floor before the first attempt that can determine the reply
 	version      version // that a SET stores, or that the first reply to a duplicate had
-	shard        uint16
-	op           operation
-	isUncertain  bool // an attempt of this write may have been executed
-	isDuplicate  bool // repeats an acknowledged debit; checked, but not measured
+	location
+	op          operation
+	isUncertain bool // an attempt of this write may have been executed
+	isDuplicate bool // repeats an acknowledged debit; checked, but not measured
 	payment
 }
 
@@ -152,7 +152,7 @@ func (w *worker) generateRequest(req *request, now time.Duration) bool {
 	}
 	req.key = w.sampler.drawKey(w.random)
 	isAdmitted := req.op == opRead || w.beginWrite(req)
-	req.shard = uint16(w.load.keys.getShard(req.key))
+	req.location, _ = w.load.keys.locateKey(req.key)
 	if !isAdmitted {
 		w.recordFailure(req, now, FailureBacklog)
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
@@ -14,8 +13,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
-
-var errSlotMapChanged = errors.New("the cluster's slot ranges changed")
 
 // backend implements server.Backend. Its methods run on the loop.
 type backend struct {
@@ -33,6 +30,11 @@ type backend struct {
 	cursors      *cursorCodec
 	hosts        hostCache
 	handshakeLog admission.RefusalLog
+
+	retiredRouters  []*router
+	repeatedFanOuts []*fanOut
+	// requestSlotMap is that of tracker, except in a simulation.
+	requestSlotMap func(address string)
 
 	local  *localReads
 	writes localWrites
@@ -59,6 +61,7 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 	}
 	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
 	b.writes.reads = b.local
+	b.requestSlotMap = func(address string) { b.tracker.RequestSlotMap(address) }
 	return b
 }
 
@@ -105,13 +108,15 @@ func (b *backend) routeRequest(r *request) {
 }
 
 func (b *backend) submitRequest(r *request) {
-	index := r.slot - slot.Count
-	if index < 0 {
+	index := 0
+	if r.slot < slot.Count {
 		index = b.table.FindShardBySlot(r.slot)
-	} else if index >= len(b.shards) {
-		index, r.cancelCause = 0, errSlotMapChanged
+	} else if found, isListed := b.table.FindShardByNumber(r.slot - slot.Count); isListed {
+		index = found
+	} else {
+		r.cancelCause = routing.ErrSlotMoved
 	}
-	routed := routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain}
+	routed := routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain, Slot: uint16(min(r.slot, routing.WholeShard))}
 	if r.class.IsWrite() {
 		routed.Sender = uint32(r.session.id) | 1<<31
 	}
@@ -135,6 +140,8 @@ func (b *backend) checkTimeouts() {
 			b.tracker.RequestRefresh() // The shard may have new members.
 		}
 	})
+	b.checkRetiredRouters()
+	b.repeatFanOuts()
 	b.verifyLocalTables()
 	b.scheduleAwaitingSessions()
 }
@@ -144,31 +151,4 @@ func (b *backend) scheduleAwaitingSessions() {
 		s.scheduleRun()
 	}
 	clear(b.awaitingTable)
-}
-
-// adoptTable keeps the routers of each shard that has lost no slot. The requests of the others are routed again.
-func (b *backend) adoptTable(table *routing.Table) {
-	shards := make([]shardRoutes, len(table.Shards))
-	b.visitRouters(func(previousIndex int, router *router) {
-		if index, isFound := table.FindSuccessor(b.table.Shards[previousIndex]); isFound {
-			shards[index] = b.shards[previousIndex]
-			router.SetMembers(table.Shards[index].Addresses)
-		} else {
-			router.Close(errSlotMapChanged)
-		}
-	})
-	for index, shard := range table.Shards {
-		if shards[index].main == nil {
-			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
-			shards[index].scripts = b.newShardRoute(shard, false)
-			shards[index].main.router.UseLinks(b)
-			shards[index].main.router.UseWriteLinks(&writeLinkHost{backend: b})
-		}
-	}
-	if len(shards) != len(b.shards) {
-		b.cursors = newCursorCodec(len(shards))
-	}
-	b.table, b.shards = table, shards
-	b.verifyLocalTables()
-	b.scheduleAwaitingSessions()
 }

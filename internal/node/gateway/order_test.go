@@ -77,6 +77,7 @@ func (s *simulation) runStep(hasFaults bool) {
 		s.advanceTime(timeStep)
 		if s.backend.coarseTime = s.now; s.now%routing.MonitorInterval == 0 {
 			s.backend.visitRouters(func(_ int, router *router) { router.CheckTimeouts() })
+			s.backend.checkRetiredRouters()
 		}
 	case choice < 100:
 		wasFull := c.IsOutputFull()
@@ -95,6 +96,9 @@ func (s *simulation) runStep(hasFaults bool) {
 		c.session.Close()
 	case !c.session.IsClosed() && c.session.CountRequests() < 20:
 		s.sendPipeline(c)
+	}
+	if s.moves != nil {
+		s.moves.runStep(s, hasFaults)
 	}
 	s.backend.runSessions()
 }
@@ -128,14 +132,20 @@ func (s *simulation) checkReplies(c *simulatedClient, outcomeCounts map[string]i
 
 func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 	outcomeCounts := map[string]int{}
-	const firstLinkSeed, firstWriteLinkSeed = 500, 700
-	for seed := range uint64(firstWriteLinkSeed + 300) {
+	const firstLinkSeed, firstWriteLinkSeed, firstMoveSeed = 500, 700, 1000
+	var tables [4]*routing.Table
+	for seed := range uint64(firstMoveSeed + 300) {
 		s := newSimulation(t, seed)
-		if seed >= firstLinkSeed {
+		if seed >= firstMoveSeed {
+			s.moves = &simulatedMoves{t: t, tables: &tables}
+			s.backend.requestSlotMap = func(string) { s.moves.isMapRequested = true }
+			s.backend.shards = nil // Their routers have the former function.
+			s.backend.adoptTable(s.moves.getTable(0))
+		} else if seed >= firstLinkSeed {
 			s.link = &simulatedLink{backend: s.backend, shard: &s.simulatedShard}
 			s.backend.shards[0].main.router.UseLinks(s.link)
 		}
-		if router := s.backend.shards[0].main.router; seed >= firstWriteLinkSeed {
+		if router := s.backend.shards[0].main.router; seed >= firstWriteLinkSeed && s.moves == nil {
 			s.writeLink = &simulatedWriteLink{writeLinkHost: writeLinkHost{backend: s.backend}, shard: &s.simulatedShard}
 			router.UseWriteLinks(s.writeLink)
 		} else {

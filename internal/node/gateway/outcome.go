@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // maxOrphanAge is the wait without a reply after which a session sends no more writes if its client has closed. That client has
@@ -54,7 +55,7 @@ func (r *request) handleFailure(cause error) {
 	if r.session.isClosed {
 		return
 	}
-	isFinished := r.cancelCause != nil || !r.isOutOfOrder && !errors.Is(cause, errSlotMapChanged)
+	isFinished := r.cancelCause != nil || !r.isOutOfOrder && !errors.Is(cause, routing.ErrSlotMoved)
 	if r.queue.leaveRouter(r, isFinished); !isFinished {
 		return
 	}
@@ -75,7 +76,7 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 	isAccepted := true
 	switch {
 	case r.class.IsWrite():
-	case len(encoding) > minReadWeight && !r.isPostponed && !s.hasReplySpace():
+	case len(encoding) > minReadWeight && !r.isPostponed && r.fanOut == nil && !s.hasReplySpace():
 		isAccepted, r.isPostponed = false, true
 	default:
 		isAccepted = q.acceptRead(r, source)

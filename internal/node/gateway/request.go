@@ -26,13 +26,15 @@ type request struct {
 	data, reply []byte
 	// operation is set for a read that a leader's memory may answer.
 	operation readlink.Operation
-	// slot is that of the keys. A read of a whole shard has slot.Count plus the index of that shard.
+	// slot is that of the keys. A read of a whole shard has slot.Count plus the number of that shard.
 	slot        int
 	class       routing.Class
 	version     resp.Version
 	filterReply func(output, reply []byte) []byte
 	// merger is nil unless the request is a part of one that spans slots.
 	merger *merger
+	// fanOut is set for an unanswered request without keys, and for its parts.
+	fanOut *fanOut
 
 	// startTime begins the retry timeout. It is the arrival time until hasStarted is set.
 	startTime time.Duration

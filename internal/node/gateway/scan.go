@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"strconv"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -22,17 +25,28 @@ const (
 
 var errInvalidCursor = errors.New("invalid cursor")
 
-// cursorCodec converts between the cursors of nodes and those of clients. A node's cursor is a fingerprint of its hash
-// order and a position, and already has cursorBits. So the index of the shard replaces the first bits of the fingerprint,
-// which the codec remembers. If it does not know them, the node begins its shard again, and its reply reveals them.
+// cursorCodec converts between the cursors of nodes and those of clients, for one assignment of slots to shards.
+//
+// A node's cursor is a fingerprint of its hash order and a position, and already has cursorBits. So the index of the shard
+// replaces the first bits of the fingerprint, which the codec remembers or asks the node for. The other bits are
+// XORed with a digest of the assignment. A cursor of another assignment thus matches no fingerprint, and begins
+// the whole scan again, since a slot may have moved to a shard that it has passed.
 type cursorCodec struct {
 	shardCount int
+	// digest is never 0, so it is also the cursor that begins a scan again.
+	digest uint64
 	// prefixes holds the replaced bits, by the client's cursor without its position.
 	prefixes map[uint64]uint64
 }
 
-func newCursorCodec(shardCount int) *cursorCodec {
-	return &cursorCodec{shardCount: shardCount, prefixes: map[uint64]uint64{}}
+func newCursorCodec(table *routing.Table) *cursorCodec {
+	var assignment []byte
+	for _, shard := range table.Shards {
+		assignment = fmt.Appendf(assignment, "%v;", shard.Slots)
+	}
+	c := &cursorCodec{shardCount: len(table.Shards), prefixes: map[uint64]uint64{}}
+	c.digest, _ = c.swapPrefix((xxhash.Sum64(assignment)|1)<<kv.ScanPositionBits, 0)
+	return c
 }
 
 // swapPrefix returns cursor with prefix as its first bits, and the bits that were there.
@@ -41,50 +55,72 @@ func (c *cursorCodec) swapPrefix(cursor, prefix uint64) (result, previousPrefix 
 	return prefix<<shift | cursor%(1<<shift), cursor >> shift
 }
 
-func (c *cursorCodec) decodeCursor(text []byte) (shardIndex int, nodeCursor uint64, err error) {
-	cursor, err := strconv.ParseUint(string(text), 10, 64)
-	if err != nil {
-		return 0, 0, errInvalidCursor
+// decodeCursor returns no nodeCursor unless isKnown.
+func (c *cursorCodec) decodeCursor(cursor uint64) (shardIndex int, nodeCursor uint64, isKnown bool) {
+	rest, index := c.swapPrefix(cursor^c.digest, 0)
+	switch {
+	case cursor == 0 || index >= uint64(c.shardCount):
+		return 0, 0, true
+	case rest == 0:
+		return int(index), 0, true
 	}
-	nodeCursor, index := c.swapPrefix(cursor, c.prefixes[cursor>>kv.ScanPositionBits])
-	if index >= uint64(c.shardCount) {
-		return 0, 0, errInvalidCursor
-	}
-	return int(index), nodeCursor, nil
+	prefix, isKnown := c.prefixes[cursor>>kv.ScanPositionBits]
+	nodeCursor, _ = c.swapPrefix(rest, prefix)
+	return int(index), nodeCursor, isKnown
 }
 
 // encodeCursor continues with the next shard if nodeCursor is 0.
 func (c *cursorCodec) encodeCursor(shardIndex int, nodeCursor uint64) uint64 {
 	if nodeCursor == 0 {
-		shardIndex = (shardIndex + 1) % c.shardCount
+		if shardIndex++; shardIndex == c.shardCount {
+			return 0
+		}
 	}
 	if len(c.prefixes) >= maxFingerprintCount {
 		clear(c.prefixes)
 	}
-	cursor, prefix := c.swapPrefix(nodeCursor, uint64(shardIndex))
+	cursor, prefix := c.swapPrefix(nodeCursor^c.digest, uint64(shardIndex))
 	c.prefixes[cursor>>kv.ScanPositionBits] = prefix
 	return cursor
 }
 
 // queueScan forwards SCAN to the shard that its cursor names.
 func (s *session) queueScan(source *server.DataRequest) error {
-	codec := s.backend.cursors
-	shardIndex, nodeCursor, err := codec.decodeCursor(source.Arguments[1])
+	cursor, err := strconv.ParseUint(string(source.Arguments[1]), 10, cursorBits)
 	if err != nil {
-		return err
+		return errInvalidCursor
 	}
-	arguments := slices.Clone(source.Arguments)
+	arguments := copyArguments(source)
+	s.queueFanOut(source, routing.Scan, func() ([]part, mergeFunc) { return s.backend.splitScan(cursor, slices.Clone(arguments)) })
+	return nil
+}
+
+// splitScan modifies arguments. For an unknown cursor, it only asks the node for its fingerprint, and returns no key.
+func (b *backend) splitScan(cursor uint64, arguments [][]byte) ([]part, mergeFunc) {
+	codec := b.cursors
+	shardIndex, nodeCursor, isKnown := codec.decodeCursor(cursor)
+	if !isKnown {
+		nodeCursor, arguments = 0, append(arguments, []byte("COUNT"), []byte("1"))
+	}
+	shard := b.table.Shards[shardIndex]
 	arguments[1] = strconv.AppendUint(nil, nodeCursor, 10)
-	r := s.newRequest(slot.Count+shardIndex, source.Version)
-	r.data, r.class, r.filterReply = resp.AppendCommand(r.data, arguments...), routing.Scan, source.FilterReply
-	r.merger = &merger{partCount: 1, mergeReplies: func(replies []resp.Reply) []byte {
-		nodeCursor, err := strconv.ParseUint(string(replies[0].PopElement().Bytes), 10, cursorBits)
+	return []part{{slot.Count + shard.Number, arguments}}, func(replies []resp.Reply) []byte {
+		page, slots := routing.SplitSlotReport(replies[0], shard.Slots)
+		if !slots.ContainsAll(shard.Slots) {
+			shard.RequestSlotMaps(b.requestSlotMap)
+			return nil
+		}
+		nodeCursor, err := strconv.ParseUint(string(page.PopElement().Bytes), 10, cursorBits)
 		if err != nil {
 			return resp.AppendError(nil, "ERR the cursor of the node is invalid: "+err.Error())
 		}
-		cursor := strconv.FormatUint(codec.encodeCursor(shardIndex, nodeCursor), 10)
-		return append(resp.AppendBulk(resp.AppendArrayHeader(nil, 2), cursor), replies[0].Bytes...)
-	}}
-	s.pushRequest(r)
-	return nil
+		next, keys := codec.encodeCursor(shardIndex, nodeCursor), page.Bytes
+		if !isKnown {
+			next, keys = codec.digest, resp.AppendArrayHeader(nil, 0)
+			if _, _, isValid := codec.decodeCursor(cursor); isValid {
+				next = cursor
+			}
+		}
+		return append(resp.AppendBulk(resp.AppendArrayHeader(nil, 2), strconv.FormatUint(next, 10)), keys...)
+	}
 }

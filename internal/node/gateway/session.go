@@ -176,7 +176,11 @@ func (s *session) admitRequests() {
 				r.weight = max(s.expectedReplySize, minWriteWeight)
 			}
 			s.countAdmitted(r, 1)
-			s.findQueue(r.slot).pushRequest(r)
+			if r.fanOut != nil {
+				r.fanOut.startParts()
+			} else {
+				s.findQueue(r.slot).pushRequest(r)
+			}
 		default:
 			return
 		}
@@ -228,6 +232,10 @@ func (s *session) finishRequest(r *request) {
 		s.countAdmitted(r, -1)
 		r.queue.removeRequest(r)
 	}
+	if r.fanOut != nil {
+		r.fanOut.finishPart()
+		return
+	}
 	r.isAnswered = true
 	s.replySize += len(r.reply)
 	if r == s.head {
@@ -252,6 +260,8 @@ func (s *session) Close() {
 	for r := s.head; r != nil; {
 		if r.queue != nil {
 			delete(s.backend.slotQueues, s.getQueueKey(r.slot))
+		} else if r.fanOut != nil {
+			r.fanOut.abandonParts()
 		}
 		next := r.next
 		*r, r = request{session: s}, next

@@ -29,6 +29,19 @@ type shardRoutes struct {
 	scripts *shardRoute
 }
 
+func (b *backend) newShardRoutes(shard routing.Shard) shardRoutes {
+	routes := shardRoutes{
+		main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
+	}
+	routes.main.router.UseLinks(b)
+	routes.main.router.UseWriteLinks(&writeLinkHost{backend: b})
+	return routes
+}
+
+func (s shardRoutes) listRouters() []*router {
+	return []*router{s.main.router, s.bulk.router, s.scripts.router, s.quorum.router}
+}
+
 func (s shardRoutes) selectRouter(r *request) *router {
 	switch {
 	case r.requiresQuorum && !r.class.IsWrite():
@@ -45,7 +58,7 @@ func (b *backend) newShardRoute(shard routing.Shard, requiresQuorum bool) *shard
 	s := &shardRoute{backend: b, number: shard.Number, requiresQuorum: requiresQuorum}
 	// slotQueue.maySend relies on a single connection for writes.
 	pipeline := routing.PipelineOptions{ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: b.options.RetryTimeout}
-	s.router = routing.NewRouter(b.wrapHost(s), shard, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
+	s.router = routing.NewRouter(b.wrapHost(s), shard, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline, RequestSlotMap: b.requestSlotMap})
 	return s
 }
 

@@ -28,6 +28,8 @@ type simulatedShard struct {
 	lastStep   int
 	// link is nil unless the nodes announce a read link.
 	link *simulatedLink
+	// moves is nil unless there is a second shard.
+	moves *simulatedMoves
 }
 
 type operation struct {
@@ -114,7 +116,8 @@ func (s *simulatedShard) stepSocket(hasFaults bool) {
 }
 
 func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string, hasFaults bool) (reply string) {
-	isLeader := socket.connection.route.GetAddress() == s.leader
+	address := socket.connection.route.GetAddress()
+	isLeader := address == s.leader || address == otherShardAddress
 	index, err := strconv.Atoi(command)
 	switch {
 	case command == "INFO" && isLeader && s.link != nil:
@@ -131,6 +134,10 @@ func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string,
 		return "+OK"
 	}
 	op, isFailing := s.operations[index], func() bool { return hasFaults && s.random.IntN(30) == 0 }
+	if owner := s.findOtherOwner(address, op.slot); owner != "" {
+		socket.refusesWrites = true
+		return fmt.Sprint("-MOVED ", op.slot, " ", owner)
+	}
 	if s.lastStep++; !op.class.IsWrite() {
 		if isFailing() {
 			return "-TRYAGAIN"

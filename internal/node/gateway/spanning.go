@@ -6,7 +6,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
@@ -16,10 +15,9 @@ type merger struct {
 	partCount int
 	replies   [][]byte
 	// size is that of replies. It counts toward session.replySize.
-	size    int
-	failure []byte
-	// mergeReplies gets one reply for each part.
-	mergeReplies func(replies []resp.Reply) []byte
+	size         int
+	failure      []byte
+	mergeReplies mergeFunc
 }
 
 // part is a read of one slot or shard.
@@ -34,7 +32,7 @@ func (s *session) queueSpanningRead(source *server.DataRequest) error {
 		return server.NewCodedError("TRYAGAIN " + errNoSlotMap.Error())
 	}
 	if source.MergeReplies != nil {
-		s.queueForAllShards(source, source.MergeReplies)
+		s.queueForAllShards(source)
 		return nil
 	}
 	switch source.GetName() {
@@ -45,21 +43,13 @@ func (s *session) queueSpanningRead(source *server.DataRequest) error {
 		parts, _ := splitBySlot(source)
 		s.queueParts(source, parts, server.SumIntegers)
 	case "dbsize":
-		s.queueForAllShards(source, server.SumIntegers)
+		s.queueKeyCount(source)
 	case "scan":
 		return s.queueScan(source)
 	default:
 		return server.ErrCrossSlot
 	}
 	return nil
-}
-
-func (s *session) queueForAllShards(source *server.DataRequest, mergeReplies func([]resp.Reply) []byte) {
-	parts := make([]part, len(s.backend.shards))
-	for index := range parts {
-		parts[index] = part{slot.Count + index, source.Arguments}
-	}
-	s.queueParts(source, parts, mergeReplies)
 }
 
 // splitBySlot also returns the index in parts of each key.
@@ -82,9 +72,6 @@ func (s *session) queueParts(source *server.DataRequest, parts []part, mergeRepl
 	for _, part := range parts {
 		r := s.newRequest(part.slot, source.Version)
 		r.data, r.merger, r.filterReply = resp.AppendCommand(r.data, part.arguments...), m, source.FilterReply
-		if source.IsWrite() {
-			r.class, r.isScript = routing.DeduplicatedWrite, source.IsScript()
-		}
 		s.pushRequest(r)
 	}
 }

@@ -86,5 +86,8 @@ func readType(output []byte, state *kv.State, r *session.Request) []byte {
 }
 
 func readKeyCount(output []byte, state *kv.State, _ *session.Request) []byte {
+	if state.HasUnservedRecords() { // After TRYAGAIN, a router would delay the other reads of the shard.
+		return resp.AppendError(output, "ERR the key count is unknown while this shard holds slots that it does not serve: repeat DBSIZE after the slot move")
+	}
 	return resp.AppendInteger(output, int64(state.CountKeys()))
 }

@@ -68,8 +68,26 @@ func checkPatternSize(pattern []byte) error {
 	return nil
 }
 
+var errScanInterrupted = errors.New("the slots of this shard have changed since the scan began: scan all shards again")
+
+// readScan fails once the shard's slots have changed, because a client that scans all shards could miss their keys.
 func readScan(output []byte, state *kv.State, r *session.Request) []byte {
+	return appendScanPage(output, state, r, state.GetSlotsCursorMask())
+}
+
+// readReportedScan leaves such a change to the client.
+func readReportedScan(output []byte, state *kv.State, r *session.Request) []byte {
+	return appendScanPage(output, state, r, 0)
+}
+
+// appendScanPage XORs each cursor other than 0 with mask.
+func appendScanPage(output []byte, state *kv.State, r *session.Request, mask uint64) []byte {
 	options, err := parseScanOptions(r.Arguments)
+	if err == nil && options.cursor != 0 {
+		if options.cursor ^= mask; state.HasSlotsCursorMask(options.cursor) {
+			err = errScanInterrupted
+		}
+	}
 	if err != nil {
 		return appendError(output, err)
 	}
@@ -88,6 +106,9 @@ func readScan(output []byte, state *kv.State, r *session.Request) []byte {
 		if cursor = state.ScanKeys(cursor, min(remainingCount, stepSize), visitKey); cursor == 0 {
 			break
 		}
+	}
+	if cursor != 0 {
+		cursor ^= mask
 	}
 	r.ExtraCost = cost * matchStepCost
 	output = resp.AppendArrayHeader(output, 2)

@@ -35,7 +35,7 @@ func (s *NodeServer) CopyRecorders() []*traffic.Recorder {
 	return []*traffic.Recorder{new(s.traffic.recorder), new(s.options.SharedReads.Recorder)}
 }
 
-// NewTableOffer describes this node, which leads term, to the machine service. Its slots must not shrink within term.
+// NewTableOffer describes this node, which leads term, to the machine service. A slot table overrides its slots.
 func (s *NodeServer) NewTableOffer(term raft.Term) *sharedread.Offer {
 	var info []byte
 	for _, section := range s.ListInfoSections() {

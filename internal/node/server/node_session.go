@@ -23,6 +23,7 @@ type nodeSession struct {
 	// writeOnlyCount is the number of writes before the first read.
 	writeOnlyCount int
 	hasRead        bool
+	reportsSlots   bool
 }
 
 // OpenSession implements Backend.
@@ -94,7 +95,7 @@ func (n *nodeSession) queueInShard(request *DataRequest, keySlot int) error {
 	if command.isSummedOverShards && n.IsDemotionPending() && s.hasOtherLeader() {
 		return errFormerMaster // After a close, ioredis would drop this node without reloading its slot map.
 	}
-	n.QueueRead(&command.execution, request.Version, keySlot, request.Arguments[1:])
+	n.QueueRead(n.selectRead(command), request.Version, keySlot, request.Arguments[1:])
 	return nil
 }
 

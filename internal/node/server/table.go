@@ -174,6 +174,7 @@ func init() {
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "incarnation", arity: -2, run: runClientIncarnation},
 			{name: "unordered", arity: 2, answer: answerClientUnordered},
+			{name: "slotreport", arity: 2, answer: answerSlotReport},
 			{name: "readlink", arity: 3, role: roleRead, run: runClientReadLink},
 			{name: "backpressure", arity: 2, answer: answerClientBackpressure},
 			{name: "tracking", arity: -3, answer: answerTracking},

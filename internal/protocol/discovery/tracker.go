@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
@@ -34,7 +35,7 @@ type Options struct {
 	DialConnection respconn.DialFunc
 }
 
-// Observer is the owner of the routers. Only the goroutine of TrackCluster calls it.
+// Observer is the owner of the routers. TrackCluster makes one call at a time, and none after it has returned.
 type Observer interface {
 	// GetLeader returns the last known leader of a shard of the newest table.
 	GetLeader(shardIndex int) (address string)
@@ -48,11 +49,17 @@ type Tracker struct {
 	options         Options
 	verifier        *routing.IdentityVerifier
 	refreshRequests chan struct{}
+	// requestedAddresses has the elements of redirects, and the nodes that are being asked, as its keys.
+	redirects          chan string
+	requestedAddresses sync.Map
 }
 
 // newTracker returns a tracker that has seen no node.
 func newTracker(options Options) *Tracker {
-	return &Tracker{options: options, verifier: routing.NewIdentityVerifier(options.ClusterID).PinIncarnation(options.Incarnation), refreshRequests: make(chan struct{}, 1)}
+	return &Tracker{
+		options: options, verifier: routing.NewIdentityVerifier(options.ClusterID).PinIncarnation(options.Incarnation),
+		refreshRequests: make(chan struct{}, 1), redirects: make(chan string, maxRedirectCount),
+	}
 }
 
 // VerifyIdentity returns an error unless node belongs to the tracker's cluster, and to shard.
@@ -73,7 +80,10 @@ func (t *Tracker) RequestRefresh() {
 
 // TrackCluster passes the successors of table to observer until ctx is done.
 func (t *Tracker) TrackCluster(ctx context.Context, table *routing.Table, observer Observer) {
-	timeout := minNodeQueryTimeout
+	timeout, holder := minNodeQueryTimeout, &tableHolder{observer: observer, table: table}
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	follower.Go(func() { t.followRedirects(ctx, holder) })
 	// The first interval is random, so that clients that start together do not refresh together.
 	for interval := idleRefreshInterval - rand.N(idleRefreshInterval/2); ; interval = idleRefreshInterval {
 		select {
@@ -82,16 +92,21 @@ func (t *Tracker) TrackCluster(ctx context.Context, table *routing.Table, observ
 		case <-t.refreshRequests:
 		case <-time.After(interval):
 		}
+		holder.mutex.Lock()
+		table = holder.table
 		candidates := []string{observer.GetLeader(rand.IntN(len(table.Shards))), pickRandom(pickRandom(table.Shards).Addresses), pickRandom(t.options.Addresses)}
+		holder.mutex.Unlock()
 		queryContext, cancel := context.WithTimeout(ctx, timeout)
 		newTable, err := t.fetchTableInTurn(queryContext, candidates)
 		cancel()
 		if err == nil {
-			table, timeout = newTable, minNodeQueryTimeout
-			observer.AdoptTable(table)
+			timeout = minNodeQueryTimeout
+			holder.adoptTable(newTable)
 		} else {
 			if errors.Is(err, routing.ErrWrongOrigin) && t.followRestore(ctx, table, timeout) {
+				holder.mutex.Lock()
 				observer.CloseConnections(errors.New("the cluster was restored from a backup"))
+				holder.mutex.Unlock()
 			}
 			timeout = min(2*timeout, t.getMaxQueryTimeout())
 			t.RequestRefresh()

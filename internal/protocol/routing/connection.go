@@ -49,6 +49,7 @@ type Connection[P any] struct {
 
 	// isAwaitingLeader means that CLUSTER WAITLEADER is unanswered, and lacksLeaderWait that the node has rejected it.
 	isAwaitingLeader, lacksLeaderWait bool
+	hasSlotReports                    bool
 }
 
 // command is an unanswered command of the router itself.
@@ -207,11 +208,14 @@ func (c *Connection[P]) runWhenOpen(task func()) {
 
 func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
 	class := ClassifyError(text)
+	redirect, _ := ParseMoved(text, c.address)
 	c.pipeline.retryRequest(request, class == Uncertain, &RefusalError{Message: string(text)})
 	if _, isUsable := c.router.locator.GetLeader(); class == Moved && c.isActive && isUsable {
-		redirect, _ := ParseMoved(text, c.address)
-		c.router.search.reportFailure(c.address, redirect, nil)
+		if !c.router.shard.isMoved(request.Slot) && c.mayFollowRedirect(redirect) {
+			c.router.search.reportFailure(c.address, redirect, nil)
+		}
 	} else if c == c.pipeline.replica {
+		c.reportUnlistedRedirect(redirect)
 		c.router.search.continueSearch() // an election may be under way
 	}
 	if request.Class.IsWrite() && class != Uncertain {

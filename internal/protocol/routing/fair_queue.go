@@ -53,7 +53,7 @@ func (q *fairQueue[P]) endTurn(sender uint32, queue *fifo.Queue[Request[P]]) {
 	}
 }
 
-// trimQueues passes each sender's queue to trim, which may only pop from it.
+// trimQueues passes each sender's queue to trim, which may only remove requests from it.
 func (q *fairQueue[P]) trimQueues(trim func(*fifo.Queue[Request[P]])) {
 	for range q.rotation.GetLength() {
 		queue := q.rotation.Pop()

@@ -130,7 +130,7 @@ func (f *readFallback[P]) hedgeOverdueReads() {
 // compareReplicas orders addresses by rendezvous hashing. All clients thus prefer the same replica, where
 // their reads share queries, and the shards of a failed machine spread over the other machines.
 func (f *readFallback[P]) compareReplicas(left, right string) int {
-	leftHash, rightHash := sha256.Sum256([]byte(f.router.probeKey+left)), sha256.Sum256([]byte(f.router.probeKey+right))
+	leftHash, rightHash := sha256.Sum256([]byte(f.router.shard.ProbeKey+left)), sha256.Sum256([]byte(f.router.shard.ProbeKey+right))
 	return bytes.Compare(leftHash[:], rightHash[:])
 }
 

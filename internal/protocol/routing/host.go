@@ -31,7 +31,9 @@ type Request[P any] struct {
 	Class  Class
 	// IsUncertain means that an earlier attempt of this write may have taken effect.
 	IsUncertain bool
-	hedgeID     hedgeID
+	// Slot is that of the keys, or WholeShard.
+	Slot    uint16
+	hedgeID hedgeID
 	// leaseWindow is the window that the connection had stated when it sent this attempt, or 0.
 	leaseWindow time.Duration
 }

@@ -169,6 +169,8 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 func (c *Connection[P]) sendNextRequest(queue *fifo.Queue[Request[P]]) {
 	if queue.Peek().Class.IsWrite() {
 		c.requestBackpressure()
+	} else if queue.Peek().Slot == WholeShard {
+		c.requestSlotReports()
 	}
 	c.prepareDeadline(queue.Peek())
 	queue.Peek().leaseWindow = c.lease.timer.GetWindow()
@@ -236,6 +238,8 @@ func (p *pipeline[P]) retryRequest(request Request[P], mayBeExecuted bool, cause
 		p.failRequest(request, cause)
 	case p.isExpired(&request, p.router.host.ReadClock()):
 		p.failRequest(request, p.describeRetryTimeout())
+	case p.router.shard.isMoved(request.Slot):
+		p.failRequest(request, ErrSlotMoved)
 	default:
 		p.router.host.RecordRetry(request)
 		p.retries.Push(request)
@@ -271,6 +275,10 @@ func (p *pipeline[P]) describeRetryTimeout() error {
 func (p *pipeline[P]) expireRequests() {
 	if !p.hasQueued() {
 		return
+	}
+	if p.router.shard.hasLostSlots { // A channel or a concurrent caller may have queued them after AdoptTable.
+		p.returnMovedRequests(&p.retries)
+		p.failOldestUnsent(func(request *Request[P]) bool { return p.router.shard.isMoved(request.Slot) }, ErrSlotMoved)
 	}
 	now, cause := p.router.host.ReadClock(), p.describeRetryTimeout()
 	mustEnd := func(request *Request[P]) bool { return p.isAbandoned(request) || p.isExpired(request, now) }

@@ -29,7 +29,8 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 		c.sendCommand(func(reply resp.Reply) {
 			isAnswered = reply.Kind == resp.KindInteger
 			result.redirect, _ = ParseMoved(reply.Bytes, c.address)
-		}, "EXISTS", c.router.probeKey)
+			c.reportUnlistedRedirect(result.redirect)
+		}, "EXISTS", c.router.shard.ProbeKey)
 		if isAcquiring {
 			c.sendLeaseProbe(leaseProbe)
 		}
@@ -77,8 +78,8 @@ func (c *Connection[P]) waitForLeader(handleResult func(probeResult)) {
 // alternates between routers with different leaders never ends.
 func (c *Connection[P]) verifyLeader() {
 	c.sendCommand(func(reply resp.Reply) {
-		if redirect, isMoved := ParseMoved(reply.Bytes, c.address); isMoved && c.isActive {
+		if redirect, isMoved := ParseMoved(reply.Bytes, c.address); isMoved && c.isActive && c.mayFollowRedirect(redirect) {
 			c.router.search.reportFailure(c.address, redirect, nil)
 		}
-	}, "EXISTS", c.router.probeKey)
+	}, "EXISTS", c.router.shard.ProbeKey)
 }

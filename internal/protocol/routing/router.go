@@ -26,6 +26,8 @@ type Options struct {
 	Reads, Scans, Writes PipelineOptions
 	// IsEager makes the router open its connections, and search for a lost leader, with no request pending.
 	IsEager bool
+	// RequestSlotMap, unless nil, makes the host fetch the slot map of a node for AdoptTable. It must not block.
+	RequestSlotMap func(address string)
 }
 
 // Router holds the pending requests and the connections of one shard. It sends each request to the
@@ -33,9 +35,9 @@ type Options struct {
 // ends once: as a result of Connection.HandleReply, or in Host.FailRequest.
 // A Router is not safe for concurrent use.
 type Router[P any] struct {
-	host     Host[P]
-	isEager  bool
-	probeKey string
+	host    Host[P]
+	isEager bool
+	shard   ownership
 
 	reads, scans, writes pipeline[P]
 	fallback             readFallback[P]
@@ -51,7 +53,7 @@ type Router[P any] struct {
 
 // NewRouter returns a router that assumes that shard.Addresses[0] leads.
 func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
-	r := &Router[P]{host: host, isEager: options.IsEager, probeKey: shard.ProbeKey, locator: NewLocator(shard.Addresses)}
+	r := &Router[P]{host: host, isEager: options.IsEager, shard: ownership{Shard: shard, requestSlotMap: options.RequestSlotMap}, locator: NewLocator(shard.Addresses)}
 	r.reads.initialize(r, options.Reads, ReadTimeout)
 	r.writes.initialize(r, options.Writes, WriteTimeout)
 	r.scans.initialize(r, options.Scans, ReadTimeout)
@@ -109,9 +111,6 @@ func (r *Router[P]) NeedsSlotMap() bool {
 	}
 	return r.GetSearchDuration() > memberSearchTimeout
 }
-
-// SetMembers replaces the shard's addresses with those of a newer slot map.
-func (r *Router[P]) SetMembers(addresses []string) { r.locator.SetMembers(addresses) }
 
 // CheckTimeouts ends the requests and connections that have timed out, and starts a search if the
 // leader is silent, overdue or refuses requests.

@@ -83,7 +83,7 @@ func TestClientsPreferTheSameReplicaAndDialNoOther(t *testing.T) {
 	var chosen []string
 	for _, members := range [][]string{{"node0:1", "node1:1", "node2:1", "node3:1", "node4:1"}, {"node4:1", "node3:1", "node2:1", "node1:1"}} {
 		s := newFakeShard(t, readDeadline)
-		s.router.SetMembers(members)
+		s.router.locator.SetMembers(members)
 		s.runReads(time.Second)
 		require.Len(t, s.router.connections, 1)
 		s.pauseNode(s.leader, time.Hour)

@@ -31,6 +31,7 @@ type Table struct {
 	Shards []Shard
 	// indexes assigns each slot to an index in Shards.
 	indexes *slot.Map
+	claims  []slot.Claim
 }
 
 // slotRange is one entry of CLUSTER SLOTS.
@@ -38,7 +39,8 @@ type slotRange struct {
 	slot.Range
 	addresses []string
 	// shard is unstatedShard if it equals the index of the range in slot order.
-	shard int
+	shard   int
+	version uint64
 }
 
 const unstatedShard = -1
@@ -57,30 +59,38 @@ func ParseTable(reply resp.Reply, senderAddress string) (*Table, error) {
 		ranges = append(ranges, entry)
 	}
 	slices.SortFunc(ranges, func(left, right slotRange) int { return left.First - right.First })
-	owners, addresses := make([]uint16, 0, slot.Count), map[int][]string{}
+	var claims []slot.Claim
+	nextSlot, addresses := 0, map[int][]string{}
 	for index, entry := range ranges {
-		if entry.First != len(owners) {
-			return nil, fmt.Errorf("%w: a range starts at slot %d, expected %d", ErrInvalidSlotMap, entry.First, len(owners))
+		if entry.First != nextSlot {
+			return nil, fmt.Errorf("%w: a range starts at slot %d, expected %d", ErrInvalidSlotMap, entry.First, nextSlot)
 		}
 		if entry.shard == unstatedShard {
 			entry.shard = index
 		}
-		for addresses[entry.shard] = entry.addresses; len(owners) <= entry.Last; {
-			owners = append(owners, uint16(entry.shard))
-		}
+		claims = append(claims, slot.Claim{Shard: entry.shard, Version: entry.version, Slots: slot.Set{entry.Range}})
+		nextSlot, addresses[entry.shard] = entry.Last+1, entry.addresses
 	}
-	if len(owners) != slot.Count {
-		return nil, fmt.Errorf("%w: no range covers slot %d", ErrInvalidSlotMap, len(owners))
+	if nextSlot != slot.Count {
+		return nil, fmt.Errorf("%w: no range covers slot %d", ErrInvalidSlotMap, nextSlot)
 	}
+	return newClaimedTable(claims, addresses), nil
+}
+
+// newClaimedTable requires claims that cover all slots, and the addresses of their shards by number.
+func newClaimedTable(claims []slot.Claim, addresses map[int][]string) *Table {
 	numbers := slices.Sorted(maps.Keys(addresses))
+	owners := slot.NewClaimedMap(numbers[len(numbers)-1]+1, claims)
+	numbers = slices.DeleteFunc(numbers, func(number int) bool { return len(owners.GetSlots(number)) == 0 })
 	table := newTable(slot.NewMap(len(numbers), func(slotNumber int) int {
-		index, _ := slices.BinarySearch(numbers, int(owners[slotNumber]))
+		index, _ := slices.BinarySearch(numbers, owners.FindShard(slotNumber))
 		return index
 	}))
 	for index, number := range numbers {
 		table.Shards[index].Number, table.Shards[index].Addresses = number, addresses[number]
 	}
-	return table, nil
+	table.claims = owners.ListClaims()
+	return table
 }
 
 // newTable returns a table without addresses. Every shard of indexes must own a slot.
@@ -117,6 +127,8 @@ func parseRange(entry resp.Reply, senderAddress string) (slotRange, error) {
 					return slotRange{}, fmt.Errorf("%w: range %d-%d has the invalid shard %.32q", ErrInvalidSlotMap, first.Integer, last.Integer, value.Bytes)
 				}
 				result.shard = number
+			} else if string(name.Bytes) == "version" {
+				result.version, _ = strconv.ParseUint(string(value.Bytes), 10, 64) // It only orders slot maps.
 			}
 		}
 	}
@@ -149,11 +161,18 @@ func (t *Table) HasSameRanges(other *Table) bool {
 	})
 }
 
-// FindSuccessor returns the index in Shards of previous, a shard of an earlier table, if it has lost no slot.
-// Its Router then stays valid, with all pending requests.
-func (t *Table) FindSuccessor(previous Shard) (index int, isFound bool) {
-	index = t.FindShardBySlot(previous.Slots[0].First)
-	return index, t.Shards[index].Number == previous.Number && t.Shards[index].Slots.ContainsAll(previous.Slots)
+// FindShardByNumber returns the index in Shards of a shard, unless that has no slots.
+func (t *Table) FindShardByNumber(number int) (index int, isFound bool) {
+	return slices.BinarySearchFunc(t.Shards, number, func(shard Shard, number int) int { return shard.Number - number })
+}
+
+// KeepNewerOwners returns t, except for the slots that previous knows to have moved later.
+func (t *Table) KeepNewerOwners(previous *Table) *Table {
+	addresses := map[int][]string{}
+	for _, shard := range slices.Concat(previous.Shards, t.Shards) {
+		addresses[shard.Number] = shard.Addresses
+	}
+	return newClaimedTable(slices.Concat(previous.claims, t.claims), addresses)
 }
 
 // ListKeysOfOtherShards returns a key of each shard that node does not hold, if the slots are divided evenly. Otherwise

@@ -67,6 +67,19 @@ func (s Set) ComputeIntersection(other Set) (common Set) {
 	return common
 }
 
+// ComputeDifference returns the slots of s that are not in other.
+func (s Set) ComputeDifference(other Set) Set {
+	var complement Set
+	first := 0
+	for _, slots := range append(other[:len(other):len(other)], Range{Count, Count}) {
+		if first < slots.First {
+			complement = append(complement, Range{first, slots.First - 1})
+		}
+		first = slots.Last + 1
+	}
+	return s.ComputeIntersection(complement)
+}
+
 // CountSlots returns the size of the set.
 func (s Set) CountSlots() (slotCount int) {
 	for _, slots := range s {

@@ -82,7 +82,9 @@ func (e *SlotExport) addRecord(record *Record) error {
 		e.open.IsLast = true
 		e.completeStep()
 	}
-	if record.Kind != RecordRequest && !slices.Contains(tableKinds[:], record.Kind) || !e.slots.Contains(record.GetSlot()) {
+	if record.Kind == recordScript { // Applications that have loaded it expect it on every shard.
+		record.stored.encoded = wire.AppendBytes(nil, record.Value)
+	} else if record.Kind != RecordRequest && !slices.Contains(tableKinds[:], record.Kind) || !e.slots.Contains(record.GetSlot()) {
 		return nil
 	}
 	const maxPrefixSize = 1 + binary.MaxVarintLen64 + 2

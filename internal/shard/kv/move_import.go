@@ -50,6 +50,9 @@ func (s *State) importChunk(step *MoveStep) (isApplied bool) {
 }
 
 func (m *Move) checkRecord(record *Record) error {
+	if record.Kind == recordScript {
+		return nil
+	}
 	if record.Kind != RecordRequest && !slices.Contains(tableKinds[:], record.Kind) || !m.Slots.Contains(record.GetSlot()) {
 		return fmt.Errorf("%w: a record of kind %d does not belong to move %d", wire.ErrMalformed, record.Kind, m.ID)
 	}
@@ -57,6 +60,10 @@ func (m *Move) checkRecord(record *Record) error {
 }
 
 func (s *State) importRecord(record *Record) error {
+	if record.Kind == recordScript {
+		s.scripts.addScript(record.Value)
+		return nil
+	}
 	// recordOverhead estimates the index entry and the padding of a record.
 	const recordOverhead = 2 * entrySize
 	move := &s.slots.Move

@@ -129,7 +129,7 @@ func (v *TableView) copyRecords(keys [][]byte, maxSize int, output *SharedValues
 	v.table.isCorrupt, v.table.index.isCorrupt = !v.table.now.isIntact(), false
 	published := &v.adopted
 	for _, key := range keys {
-		if published.servedChecksum != 0 && !v.servesKey(key) {
+		if published.servedChecksum != 0 && !v.servesSlot(slot.ComputeSlot(key)) {
 			return ViewUnsupported
 		}
 		lookup := v.table.findKey(key)
@@ -151,13 +151,24 @@ func (v *TableView) copyRecords(keys [][]byte, maxSize int, output *SharedValues
 	return status
 }
 
-// servesKey also returns false if the header's slots do not belong to the adopted publication.
-func (v *TableView) servesKey(key []byte) bool {
+// MayServeSlot returns whether a recent publication has served a slot, or else defaultValue. It is only a hint.
+func (v *TableView) MayServeSlot(number int, defaultValue bool) bool {
+	if v.ReadValues(nil, 0, nil) == ViewCurrent && v.adopted.servedChecksum != 0 {
+		return v.servesSlot(number)
+	}
+	if v.adoptedSlots != nil {
+		return v.adoptedSlots.containsSlot(number)
+	}
+	return defaultValue
+}
+
+// servesSlot also returns false if the header's slots do not belong to the adopted publication.
+func (v *TableView) servesSlot(number int) bool {
 	if v.adoptedSlotsChecksum != v.adopted.servedChecksum {
 		v.adoptedSlots = new(*v.served)
 		v.adoptedSlotsChecksum = v.adoptedSlots.computeChecksum()
 	}
-	return v.adoptedSlotsChecksum == v.adopted.servedChecksum && v.adoptedSlots.containsSlot(slot.ComputeSlot(key))
+	return v.adoptedSlotsChecksum == v.adopted.servedChecksum && v.adoptedSlots.containsSlot(number)
 }
 
 // adoptPublication prepares the table for lookups, and reports whether the publication is valid. It may be that of a

@@ -132,7 +132,7 @@ func (q *Queue[W]) AddRequest(reader *Reader, keys [][]byte, window time.Duratio
 	sharedSlot := 0
 	for index, key := range keys {
 		keySlot := slot.ComputeSlot(key)
-		if len(key) > kv.MaxKeySize || !reader.offer.ownsSlot(keySlot) || index > 0 && keySlot != sharedSlot {
+		if len(key) > kv.MaxKeySize || !reader.offer.ownsSlot(keySlot) && !reader.OwnsSlot(keySlot) || index > 0 && keySlot != sharedSlot {
 			return false
 		}
 		sharedSlot = keySlot

@@ -13,5 +13,7 @@ func (r *Reader) FindGrant() raft.GrantID {
 	return r.grantID
 }
 
-// OwnsSlot reports whether the offer includes a slot.
-func (r *Reader) OwnsSlot(number int) bool { return r.offer.ownsSlot(number) }
+// OwnsSlot reports whether the shard has recently served a slot.
+func (r *Reader) OwnsSlot(number int) bool {
+	return r.view.MayServeSlot(number, r.offer.ownsSlot(number))
+}
