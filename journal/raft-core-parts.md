@@ -35,3 +35,8 @@ The parts follow from a listing of the fields and methods that each method used.
 
 Packages, as in etcd/raft, would need an exported log and peer table, since every part reads both. A test in `test/architecture` keeps other code out of the parts' fields instead.
 It exempts `leaderState`, whose fields the Core's reports, the transfer, the log clock and the delegation use. The start and end of a recovery stay in the Core, because they change the hard state, the grant and the election together.
+
+## Tests of the rules
+
+Afterwards, 17 election rules and 8 handover rules were disabled one at a time. A test of `raft` or of the simulator failed for 24.
+Neither the tests of `raft`, the simulator's scripts nor its tests of stopped clocks noticed a node that campaigns with stopped clocks. `TestNodeWithStoppedClocksDoesNotCampaign` now does.

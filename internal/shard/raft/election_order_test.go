@@ -195,3 +195,14 @@ func TestRequesterYieldsToAWorseRankIfItsFirstWriteWouldExceedAnElectionTimeout(
 		require.Equal(t, expected, isGranted(core, now, lastRanked), "round trip %v", roundTrip)
 	}
 }
+
+func TestNodeWithStoppedClocksDoesNotCampaign(t *testing.T) {
+	for isStopped, expected := range map[bool]Role{false: RoleCandidate, true: RoleFollower} {
+		core, now := newLeaderlessCore()
+		core.ReportClockState(isStopped)
+		core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: 2, To: 1, Term: 1, ProbeResponse: &ProbeResponse{Nonce: core.nonce}})
+		core.HandleMessage(now, &Message{Type: MessagePreVoteResponse, From: 2, To: 1, Term: 1, VoteResponse: &VoteResponse{RequestTerm: 1}})
+		core.AdvanceTimers(now)
+		require.Equal(t, expected, core.GetStatus().Role, "isStopped %t", isStopped)
+	}
+}
