@@ -32,3 +32,14 @@ An unrestricted user has no rules, and pays one comparison with nil for each req
 
 `leasekv user` waited only for nodes. A gateway gets the users later, through its supervisor's poll (250 ms) and its own (100 ms). It now reports the digest that all its event loops enforce, and the command waits for that too.
 The cluster does not know the gateways beside applications, so it cannot wait for them. A lease on their users would bound their delay, but would stop them whenever they reach no admin port.
+
+## Cost
+
+One shard of three nodes with TLS, through a gateway, on two vCPUs of a host with a load average of 33. `redis-benchmark -c 50 -P 20` had a third. Three alternating runs, in thousands a second:
+
+| One hot key | Unrestricted | One rule |
+|---|---|---|
+| A limiter's script with three calls | 55, 50, 47 | 42, 50, 42 |
+| `GET` | 777, 987, 782 | 858, 832, 762 |
+
+`leasekv user remove` took 0.32 s there. A link declines the writes of a restricted user, so those go to the node.

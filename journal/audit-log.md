@@ -18,3 +18,5 @@ Only the chosen options were built.
 | Keys and names | The index of the key, and only the name of an existing user | Keys can be card numbers, and an unknown name can be a misplaced secret |
 
 A node asked the guard a second time to decide whether a reply may hold the users. That would have recorded a refusal for every `status` of a `read-only` user, so it now has its own query.
+
+One client sent 30,000 forbidden `DEL`s in a few seconds. They added 94 lines, and one with `omitted_count=29906`.
