@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -72,27 +73,36 @@ type recoverCommand struct {
 	isForced   bool
 }
 
-// recoverCluster handles the configuration group first. Only an empty start depends on it, because a log names its own members.
+// recoverCluster handles the configuration group first. Only an empty start and a reassignment of slots depend on it, because a log names its own members.
 func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.Client) error {
 	store, groupErr := adminclient.NewDocumentStore(client)
 	if groupErr != nil {
-		return r.recoverShards(ctx, client, nil)
+		_, err := r.recoverShards(ctx, client, nil)
+		return err
 	}
-	if len(r.shards) == 0 || r.options.StartsEmpty {
+	hasSlotTables := reshard.HasSlotTables(ctx, client)
+	if len(r.shards) == 0 || r.options.StartsEmpty || hasSlotTables {
 		store, groupErr = recoverGroup(ctx, r.output, store, r.isForced, r.options.RemovesUnreachable)
 	}
 	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied)) {
 		return groupErr
 	}
-	err := r.recoverShards(ctx, store.GetClient(), groupErr)
+	wasNeeded, err := r.recoverShards(ctx, store.GetClient(), groupErr)
 	if r.isForced && groupErr == nil && store.ConfirmDocument(ctx) == nil {
 		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
+	}
+	switch {
+	case !hasSlotTables && store.GetClient().GetDocument().LastMoveID == 0:
+	case err == nil:
+		return r.recoverSlots(ctx, store, wasNeeded)
+	case wasNeeded && r.isForced:
+		fmt.Fprintln(r.output, "A shard with a new epoch serves no slot until every shard has a leader, and recover or restore has reassigned the slots.")
 	}
 	return err
 }
 
 // recoverShards fails with groupErr only if no shard needs recovery.
-func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, groupErr error) error {
+func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, groupErr error) (wasNeeded bool, err error) {
 	reported := client.GetCluster()
 	if client = client.WithPeerLayouts(ctx); r.options.StartsEmpty {
 		client = backup.AwaitPeerLayouts(ctx, client)
@@ -102,16 +112,16 @@ func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.C
 		plans, err = backup.StartMissingVoters(ctx, client, r.configured, reported, plans)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	if plans = slices.DeleteFunc(plans, func(plan backup.RecoveryPlan) bool { return !plan.IsNeeded }); len(plans) == 0 {
 		fmt.Fprintln(r.output, "no shard needs recovery: each has an intact majority that responds")
-		return groupErr
+		return false, groupErr
 	}
 	if groupErr != nil {
 		fmt.Fprintf(r.output, "%v.\n\n", groupErr)
 	}
-	return runRecovery(ctx, r.output, client, plans, r.isForced)
+	return true, runRecovery(ctx, r.output, client, plans, r.isForced)
 }
 
 func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Client, plans []backup.RecoveryPlan, isForced bool) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
@@ -63,7 +64,11 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 				}
 			}
 			startTime := time.Now()
-			if err = source.RestoreShards(ctx, options, shards); err == nil {
+			if err = source.RestoreShards(ctx, options, shards); err == nil && source.NeedsReassignment {
+				store, _ := adminclient.NewDocumentStore(options.Client) // Only a cluster with a document has slot tables.
+				err = reassignSlots(ctx, command.OutOrStdout(), store, false)
+			}
+			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
 				if len(shards) == 0 || options.Client.GetDocument() == nil && isWhollyRestored(ctx, options.Client) {
 					err = restoreConfiguration(ctx, command, options.Client, source.Manifest.Configuration)

@@ -72,6 +72,9 @@ var errScanInterrupted = errors.New("the slots of this shard have changed since 
 
 // readScan fails once the shard's slots have changed, because a client that scans all shards could miss their keys.
 func readScan(output []byte, state *kv.State, r *session.Request) []byte {
+	if status := state.GetSlotStatus(); len(status.ListSlots(kv.SlotDisabled)) > 0 {
+		return resp.AppendError(output, "CLUSTERDOWN the slots of this shard await their reassignment")
+	}
 	return appendScanPage(output, state, r, state.GetSlotsCursorMask())
 }
 

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
@@ -106,6 +108,13 @@ func New(options Options) *NodeServer {
 func (s *NodeServer) SetSlotMap(slotMap *slot.Map) {
 	s.slotMap, s.slots, s.slotMaps = slotMap, slotMap.GetSlots(s.self.shard), slotMapCache{}
 	s.nextPollTime = time.Time{}
+	// Every shard has had a table before the first move, so a state without one is that of a lagging node or of a new epoch.
+	s.sessions.RequiresSlotTable = slices.ContainsFunc(slotMap.ListRuns(), func(run slot.Run) bool {
+		return run.Version > uint64(configuration.AdoptionID) || run.Version > 0 && run.Shard == s.self.shard
+	})
+	if s.sessions.RequiresSlotTable && !s.replica.GetState().HasSlotTable() {
+		s.slots = nil
+	}
 }
 
 // HasLateRefreshClient returns session.Group.HasLateRefreshClient.

@@ -24,7 +24,7 @@ func (h sessionHost) FindOtherLeader(route replica.Route) string {
 func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() }
 
 func (h sessionHost) FindSlotOwner(number int) string {
-	if h.slots.Contains(number) {
+	if h.slotMap.FindShard(number) == h.self.shard {
 		return ""
 	}
 	return h.chooseMaster(h.slotMap.FindShard(number)).address

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -44,31 +42,19 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 	cluster := options.Client.GetCluster()
 	manifest := &Manifest{
 		FormatVersion: formatVersion, ClusterID: cluster.ID, StartTime: time.Now().UTC().Truncate(time.Second),
-		Shards: make([]ShardSummary, cluster.ShardCount),
 	}
 	marker, err := claimDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	defer marker.Close()
-	origins := make([]raft.HistoryID, cluster.ShardCount)
-	err = runForShards(ctx, slot.ListShards(cluster.ShardCount), options.Concurrency, func(ctx context.Context, shard int) (err error) {
-		download := shardDownload{Options: options, shard: shard, path: getShardPath(directory, shard)}
-		if manifest.Shards[shard], err = download.copyShard(ctx); err == nil {
-			origins[shard] = download.origin
-			options.reportCopy()
-		}
-		return err
-	})
-	if err == nil {
-		err = manifest.setOrigin(origins)
-	}
-	if err == nil {
+	copier := clusterCopy{Options: options, directory: directory, manifest: manifest}
+	if err = copier.copyAllSlots(ctx); err == nil {
 		manifest.addConfiguration(ctx, options)
 		err = publishManifest(marker, manifest)
 	}
 	if err != nil {
-		return nil, errors.Join(err, removeBackup(directory, cluster.ShardCount))
+		return nil, errors.Join(err, removeBackup(directory, len(manifest.Shards)))
 	}
 	return manifest, nil
 }

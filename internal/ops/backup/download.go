@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -41,6 +44,9 @@ type shardDownload struct {
 	minIndex raft.Index
 	// origin is that of the leader that confirmed minIndex.
 	origin raft.HistoryID
+	// slots is the slot table of the file, or else one that serves the shard's initial slots.
+	slots        kv.SlotStatus
+	hasSlotTable bool
 	// failureCounts ranks the members that have failed as a source last.
 	failureCounts map[raft.NodeID]int
 }
@@ -136,7 +142,13 @@ func (d *shardDownload) copyFromSource(ctx context.Context, source topology.Node
 	}
 	defer file.Close()
 	err = d.Client.ExportSnapshot(ctx, source, index, func(input io.Reader) (err error) {
-		summary, err = summarizeShard(ctx, io.TeeReader(input, file), d.Client.GetCluster().BuildSlotMap().GetSlots(d.shard))
+		checker := recordChecker{usesSlotTable: true}
+		if initialCount := d.Client.GetCluster().GetInitialShardCount(); d.shard < initialCount {
+			checker.slots = slot.NewEvenMap(initialCount).GetSlots(d.shard)
+			checker.table.Runs = []kv.SlotRun{{Range: checker.slots[0], State: kv.SlotServed, Version: configuration.AdoptionID}}
+		}
+		summary, err = checker.summarizeShard(ctx, io.TeeReader(input, file))
+		d.slots, d.hasSlotTable = checker.table, checker.skipsOtherSlots
 		return err
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -53,6 +54,35 @@ type ShardSummary struct {
 	RequestIDCount int64        `json:"request_id_count"`
 	Size           int64        `json:"size"`
 	SHA256         string       `json:"sha256"`
+	// Slots is the text of the slot.Set that is restored from the file and counted above, once slots may have moved.
+	Slots string `json:"slots,omitempty"`
+}
+
+// hasFile is false for a shard that had no slots.
+func (s *ShardSummary) hasFile() bool { return *s != ShardSummary{} }
+
+// statesSlots is false if the slots are divided evenly, and no file has a slot table or a record of another shard.
+func (m *Manifest) statesSlots() bool {
+	return slices.ContainsFunc(m.Shards, func(shard ShardSummary) bool { return shard.Slots != "" })
+}
+
+func (m *Manifest) buildSlotMap() (*slot.Map, error) {
+	if !m.statesSlots() {
+		return slot.NewEvenMap(len(m.Shards)), nil
+	}
+	var claims []slot.Claim
+	remaining := slot.NewFullSet()
+	for shard, summary := range m.Shards {
+		slots, err := slot.ParseSet(summary.Slots)
+		if err != nil || !remaining.ContainsAll(slots) {
+			return nil, fmt.Errorf("%s: the slots %.100q of shard %d are invalid, or also those of another shard", manifestName, summary.Slots, shard)
+		}
+		claims, remaining = append(claims, slot.Claim{Shard: shard, Slots: slots}), remaining.ComputeDifference(slots)
+	}
+	if len(remaining) > 0 {
+		return nil, fmt.Errorf("%s: no shard has the slots %v", manifestName, remaining)
+	}
+	return slot.NewClaimedMap(len(m.Shards), claims), nil
 }
 
 // DescribeContents returns the totals of all shards as one line of text.

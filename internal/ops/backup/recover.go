@@ -292,6 +292,12 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Clien
 	if seed.Inventory.GetLastPosition().IsBefore(p.Seed.Inventory.GetLastPosition()) || p.survey.layout.FindNode(seed.Node.ID) == nil {
 		return epoch, fmt.Errorf("the log of node %d has lost entries, or has been overtaken, since it was queried", p.Seed.Node.ID)
 	}
+	if document := client.GetDocument(); document != nil && document.LastMoveID > 0 {
+		// It keeps a seed without a slot table from serving slots that have moved.
+		if _, err := client.OfferDocument(ctx, listNodes(fenced), document); err != nil {
+			return epoch, err
+		}
+	}
 	p.Seed = seed
 	next := p.computeNextLayout(epoch.number)
 	start := adminapi.EpochStart{Epoch: epoch.number, Members: next.GetMembership(), Fenced: listFencedIDs(fenced), Dropped: p.listDroppedMembers(next)}

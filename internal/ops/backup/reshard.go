@@ -20,7 +20,7 @@ const chunkSize = 256 << 10
 
 // readSlots passes a shard file with the data of slots to consume.
 func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
-	if shards := b.findShards(slots); len(shards) == 1 && slices.Equal(b.slotMap.GetSlots(shards[0]), slots) {
+	if shards := b.findShards(slots); len(shards) == 1 && slices.Equal(b.slotMap.GetSlots(shards[0]), slots) && !b.Manifest.statesSlots() {
 		file, err := os.Open(getShardPath(b.Directory, shards[0]))
 		if err != nil {
 			return err
@@ -29,6 +29,14 @@ func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.
 		return consume(file)
 	}
 	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error { return streamState(state, logTime, consume) })
+}
+
+// readDisabledSlots is readSlots with a slot table, in which slots await a reassignment. Another shard may serve them.
+func (b *Backup) readDisabledSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
+	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error {
+		state.DisableRestoredSlots(slots)
+		return streamState(state, logTime, consume)
+	})
 }
 
 // findShards returns the backup's shards that hold slots.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -54,6 +55,8 @@ func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []i
 	if err := b.chooseHistories(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
+	selectRestoredSlots(ctx, options.Client, shards, targets)
+	b.NeedsReassignment = targets[shards[0]].needsSlotTable
 	options.Client = options.Client.WithIncarnation(targets[shards[0]].history.Origin)
 	client := options.Client
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
@@ -95,10 +98,12 @@ func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, 
 // restoreTarget is a shard that receives data. Its epoch is set once its members are fenced.
 type restoreTarget struct {
 	shardSurvey
-	members  []Member
-	minEpoch raft.Epoch
-	epoch    epochIdentity
-	history  raft.History
+	members        []Member
+	minEpoch       raft.Epoch
+	epoch          epochIdentity
+	history        raft.History
+	slots          slot.Set
+	needsSlotTable bool
 	// isWritten is true if a member refused the fence because a client's write had arrived.
 	isWritten bool
 }
@@ -193,7 +198,11 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 // seedShard sends the data to the preferred leader, which passes it on to the other members.
 func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
 	seed := *target.layout.FindNode(target.layout.PreferredLeader)
-	err := b.readSlots(ctx, options.Client.GetCluster().BuildSlotMap().GetSlots(target.layout.Shard), func(input io.Reader) error {
+	readSlots := b.readSlots
+	if target.needsSlotTable {
+		readSlots = b.readDisabledSlots
+	}
+	err := readSlots(ctx, target.slots, func(input io.Reader) error {
 		start := adminapi.EpochStart{Epoch: target.epoch.number, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
 		return adminclient.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})

@@ -19,7 +19,9 @@ import (
 type Backup struct {
 	Directory string
 	Manifest  *Manifest
-	slotMap   *slot.Map
+	// NeedsReassignment is set by RestoreShards if the restored shards serve nothing until their slots are reassigned.
+	NeedsReassignment bool
+	slotMap           *slot.Map
 }
 
 // OpenBackup verifies every byte of the backup in directory, and decodes every record.
@@ -28,7 +30,10 @@ func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{Directory: directory, Manifest: manifest, slotMap: slot.NewEvenMap(len(manifest.Shards))}
+	b := &Backup{Directory: directory, Manifest: manifest}
+	if b.slotMap, err = manifest.buildSlotMap(); err != nil {
+		return nil, err
+	}
 	if err := runForShards(ctx, slot.ListShards(len(manifest.Shards)), runtime.GOMAXPROCS(0), b.verifyShard); err != nil {
 		return nil, err
 	}
@@ -36,19 +41,27 @@ func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 }
 
 func (b *Backup) verifyShard(ctx context.Context, shard int) error {
-	file, err := os.Open(getShardPath(b.Directory, shard))
+	path, expected, slots := getShardPath(b.Directory, shard), b.Manifest.Shards[shard], b.slotMap.GetSlots(shard)
+	if !expected.hasFile() && len(slots) == 0 {
+		return nil
+	}
+	actual, err := summarizeFile(ctx, path, &recordChecker{slots: slots, skipsOtherSlots: b.Manifest.statesSlots()})
+	if actual.Slots = expected.Slots; err == nil && actual != expected {
+		return fmt.Errorf("%s holds %+v, but %s lists %+v", path, actual, manifestName, expected)
+	}
+	return err
+}
+
+func summarizeFile(ctx context.Context, path string, checker *recordChecker) (summary ShardSummary, err error) {
+	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return summary, err
 	}
 	defer file.Close()
-	actual, err := summarizeShard(ctx, file, b.slotMap.GetSlots(shard))
-	if err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
+	if summary, err = checker.summarizeShard(ctx, file); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
 	}
-	if expected := b.Manifest.Shards[shard]; actual != expected {
-		return fmt.Errorf("%s holds %+v, but %s lists %+v", file.Name(), actual, manifestName, expected)
-	}
-	return nil
+	return summary, err
 }
 
 // digestWriter hashes and counts bytes.
@@ -64,30 +77,46 @@ func (w *digestWriter) Write(data []byte) (int, error) {
 
 // summarizeShard reads a whole shard file, whose records must belong to slots.
 func summarizeShard(ctx context.Context, input io.Reader, slots slot.Set) (ShardSummary, error) {
+	return (&recordChecker{slots: slots}).summarizeShard(ctx, input)
+}
+
+func (c *recordChecker) summarizeShard(ctx context.Context, input io.Reader) (ShardSummary, error) {
 	digest := &digestWriter{hash: sha256.New()}
 	reader, err := shardfile.NewReader(io.TeeReader(input, digest))
 	if err != nil {
 		return ShardSummary{}, err
 	}
-	checker := recordChecker{slots: slots, summary: ShardSummary{Index: reader.Header.Index, LogTime: reader.Header.LogTime}}
+	c.summary = ShardSummary{Index: reader.Header.Index, LogTime: reader.Header.LogTime}
 	err = reader.VisitChunks(func(chunk []byte) error {
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
-		return kv.DecodeSnapshotChunk(chunk, checker.checkRecord)
+		if c.usesSlotTable && c.lastKind == 0 {
+			if table, err := kv.FindSnapshotSlots(chunk); err != nil {
+				return err
+			} else if len(table.Runs) > 0 {
+				c.table, c.slots, c.skipsOtherSlots = table, table.ListSlots(kv.SlotServed), true
+			}
+		}
+		return kv.DecodeSnapshotChunk(chunk, c.checkRecord)
 	})
-	if err == nil && checker.lastKind != kv.RecordTrailer {
+	if err == nil && c.lastKind != kv.RecordTrailer {
 		err = fmt.Errorf("%w: the snapshot has no trailer", shardfile.ErrInvalid)
 	}
-	checker.summary.Size, checker.summary.SHA256 = digest.size, hex.EncodeToString(digest.hash.Sum(nil))
-	return checker.summary, err
+	c.summary.Size, c.summary.SHA256 = digest.size, hex.EncodeToString(digest.hash.Sum(nil))
+	return c.summary, err
 }
 
 // recordChecker counts the records of a snapshot, and verifies their order and slots.
 type recordChecker struct {
-	slots    slot.Set
-	lastKind kv.RecordKind
-	summary  ShardSummary
+	slots slot.Set
+	// skipsOtherSlots accepts the records of other slots, without counting them.
+	skipsOtherSlots bool
+	// usesSlotTable lets a snapshot with a slot table set table, slots and skipsOtherSlots.
+	usesSlotTable bool
+	table         kv.SlotStatus
+	lastKind      kv.RecordKind
+	summary       ShardSummary
 }
 
 func (c *recordChecker) checkRecord(record kv.Record) error {
@@ -102,12 +131,13 @@ func (c *recordChecker) checkRecord(record kv.Record) error {
 		return nil
 	case kv.RecordTrailer:
 		return nil
-	case kv.RecordKey:
-		c.summary.KeyCount++
-	default:
-		c.summary.RequestIDCount += int64(record.CountRequestIDs())
 	}
-	if actual := record.GetSlot(); !c.slots.Contains(actual) {
+	switch actual := record.GetSlot(); {
+	case c.slots.Contains(actual) && record.Kind == kv.RecordKey:
+		c.summary.KeyCount++
+	case c.slots.Contains(actual):
+		c.summary.RequestIDCount += int64(record.CountRequestIDs())
+	case !c.skipsOtherSlots:
 		return fmt.Errorf("%w: slot %d is outside the shard's slots %v", shardfile.ErrInvalid, actual, c.slots)
 	}
 	return nil

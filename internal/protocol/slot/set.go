@@ -8,6 +8,9 @@ import (
 // Set is a set of slots, as ascending ranges that neither overlap nor adjoin.
 type Set []Range
 
+// NewFullSet returns the set of all slots.
+func NewFullSet() Set { return Set{{Last: Count - 1}} }
+
 // findRange returns the index of the first range that ends at or after slot, or len(s). It is on the path
 // of every GET, and unlike slices.BinarySearchFunc it is inlined.
 func (s Set) findRange(slot int) int {

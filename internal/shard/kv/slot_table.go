@@ -125,6 +125,13 @@ func (s *State) beginSlotEpoch(epoch raft.Epoch) {
 	t.sealTable()
 }
 
+// DisableRestoredSlots gives a State that AddRecord has filled a slot table, in which slots await StepAssign and rank last.
+func (s *State) DisableRestoredSlots(slots slot.Set) {
+	s.slots = newSlotTable(0)
+	s.slots.setSlots(slots, SlotDisabled, 0)
+	s.slots.sealTable()
+}
+
 // HasSlotTable reports whether s decides itself which slots it serves.
 func (s *State) HasSlotTable() bool { return s.slots != nil }
 

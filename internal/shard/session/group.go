@@ -82,6 +82,8 @@ type Group struct {
 	Options
 	// HasReplicaInput is set when a session gives the replica work for its Process. The caller clears it.
 	HasReplicaInput bool
+	// RequiresSlotTable is set once slots may have moved. A state without a slot table then serves nothing.
+	RequiresSlotTable bool
 
 	mayHoldLease, isRemoved bool
 	leaders                 leaderHistory

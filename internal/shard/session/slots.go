@@ -18,19 +18,28 @@ var errSlotUnavailable = errors.New("the slot is not served, or is being release
 
 // servesSlot reports whether state, that of the replica, may answer r.
 func (g *Group) servesSlot(state *kv.State, r *Request) bool {
-	return !state.HasSlotTable() || r.command.IsKeyless || g.Replica.ServesSlot(r.slot)
+	if !state.HasSlotTable() {
+		return !g.RequiresSlotTable
+	}
+	return r.command.IsKeyless || g.Replica.ServesSlot(r.slot)
 }
 
 // mayWriteSlot reports whether a write that is proposed now will find its slot served.
 func (g *Group) mayWriteSlot(r *Request) bool {
-	return !g.Replica.GetState().HasSlotTable() || g.Replica.ServesSlot(r.slot) && (!g.Replica.IsSlotChanging(r.slot) || defect.Move == defect.WriteBehindRelease)
+	if !g.Replica.GetState().HasSlotTable() {
+		return !g.RequiresSlotTable
+	}
+	return g.Replica.ServesSlot(r.slot) && (!g.Replica.IsSlotChanging(r.slot) || defect.Move == defect.WriteBehindRelease)
 }
 
 // MustQueueForOtherShard reports whether a request needs the session although the slot map names another shard. That shard may
 // just have released the slot to this one. And a gateway resends a redirected write, which no later one must pass if the slot arrives.
 func (s *Session) MustQueueForOtherShard(number int, isWrite bool) bool {
 	state := s.group.Replica.GetState()
-	return state.GetSlotPhase(number) == kv.PhaseFollowing || state.HasSlotTable() && isWrite && s.library.ResendsUncertainWrites
+	if !state.HasSlotTable() {
+		return s.group.RequiresSlotTable
+	}
+	return state.GetSlotPhase(number) == kv.PhaseFollowing || isWrite && s.library.ResendsUncertainWrites
 }
 
 // holdOrRefuseSlot handles a head request whose slot is unavailable, and reports whether it was answered.

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// maxRoundCount bounds the rounds of a backup. Another one follows only if slots have moved during the last.
+const maxRoundCount = 100
+
+// clusterCopy copies shards until each slot is in the file of a shard that has served it. Its slices are indexed by shard.
+type clusterCopy struct {
+	Options
+	directory string
+	manifest  *Manifest
+	downloads []shardDownload
+}
+
+func (c *clusterCopy) copyAllSlots(ctx context.Context) error {
+	slotMap := c.Client.GetCluster().BuildSlotMap()
+	shards := slices.DeleteFunc(slot.ListShards(slotMap.CountShards()), func(shard int) bool { return len(slotMap.GetSlots(shard)) == 0 })
+	for range maxRoundCount {
+		if err := c.copyShards(ctx, shards); err != nil {
+			return err
+		}
+		statuses := make([]kv.SlotStatus, len(c.downloads))
+		for shard := range statuses {
+			statuses[shard] = c.downloads[shard].slots
+		}
+		selected, err := mover.SelectBackupSlots(statuses)
+		missing, isIncomplete := errors.AsType[*mover.MissingSlotsError](err)
+		if !isIncomplete {
+			return c.completeManifest(ctx, selected)
+		}
+		if shards, err = c.findOwners(ctx, missing.Slots); err != nil {
+			return err
+		}
+		c.OnShardCopied = nil
+	}
+	return fmt.Errorf("slots have moved during each of %d copies: repeat the backup after the plan", maxRoundCount)
+}
+
+func (c *clusterCopy) copyShards(ctx context.Context, shards []int) error {
+	for len(c.downloads) <= slices.Max(shards) {
+		c.downloads, c.manifest.Shards = append(c.downloads, shardDownload{}), append(c.manifest.Shards, ShardSummary{})
+	}
+	return runForShards(ctx, shards, c.Concurrency, func(ctx context.Context, shard int) (err error) {
+		c.downloads[shard] = shardDownload{Options: c.Options, shard: shard, path: getShardPath(c.directory, shard)}
+		if c.manifest.Shards[shard], err = c.downloads[shard].copyShard(ctx); err == nil {
+			c.reportCopy()
+		}
+		return err
+	})
+}
+
+// findOwners waits until a shard serves one of slots, and returns all that do.
+func (c *clusterCopy) findOwners(ctx context.Context, slots slot.Set) (shards []int, err error) {
+	timeout := leaderTimeoutCount * c.Client.GetCluster().Timing.ElectionTimeout
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no owner within %v", timeout))
+	defer cancel()
+	err = adminclient.RetryUntilSuccess(ctx, func() error {
+		c.Client = FindNewestDocument(ctx, c.Client)
+		reports, err := c.Client.CollectSlotReports(ctx)
+		for shard, report := range reports {
+			if report.ListSlots(kv.SlotServed).Intersects(slots) {
+				shards = append(shards, shard)
+			}
+		}
+		if len(shards) == 0 {
+			return cmp.Or(err, fmt.Errorf("no shard serves the slots %v: see leasekv recover", slots))
+		}
+		return nil
+	})
+	return shards, err
+}
+
+func (c *clusterCopy) completeManifest(ctx context.Context, selected []slot.Set) (err error) {
+	var origins []raft.HistoryID
+	hasSlotTable := slices.ContainsFunc(c.downloads, func(download shardDownload) bool { return download.hasSlotTable })
+	for shard, download := range c.downloads {
+		summary := &c.manifest.Shards[shard]
+		if summary.hasFile() {
+			origins = append(origins, download.origin)
+		}
+		if !slices.Equal(selected[shard], download.slots.ListSlots(kv.SlotServed)) {
+			if *summary, err = summarizeFile(ctx, download.path, &recordChecker{slots: selected[shard], skipsOtherSlots: true}); err != nil {
+				return err
+			}
+		}
+		if hasSlotTable {
+			summary.Slots = selected[shard].String()
+		}
+	}
+	return c.manifest.setOrigin(origins)
+}
+
+// selectRestoredSlots sets the slots of each of targets. In a cluster with slot tables, the first of shards also gets those
+// of which no other shard has a copy, as after a move that the configuration has not recorded.
+func selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) {
+	slotMap, document := client.GetCluster().BuildSlotMap(), client.GetDocument()
+	needsSlotTable := document != nil && document.LastMoveID > 0 && document.Incarnation == targets[shards[0]].history.Origin
+	for _, shard := range shards {
+		targets[shard].slots, targets[shard].needsSlotTable = slotMap.GetSlots(shard), needsSlotTable
+	}
+	if !needsSlotTable {
+		return
+	}
+	reports, _ := client.CollectSlotReports(ctx) // A shard without a leader is assumed to have its recorded slots.
+	excluded := slot.NewFullSet().ComputeDifference(targets[shards[0]].slots)
+	orphaned := excluded
+	for shard, report := range reports {
+		if len(report.Runs) == 0 || slices.Contains(shards, shard) {
+			orphaned = orphaned.ComputeDifference(slotMap.GetSlots(shard))
+		} else {
+			orphaned = orphaned.ComputeDifference(report.ListSlots(kv.SlotServed, kv.SlotReleased, kv.SlotDisabled))
+		}
+	}
+	targets[shards[0]].slots = slot.NewFullSet().ComputeDifference(excluded.ComputeDifference(orphaned))
+}
