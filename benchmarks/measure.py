@@ -11,6 +11,8 @@ A step is "NAME" or "NAME: flags of leasekv bench". A suffix such as "/label" on
   wipe      a load during which the nodes of one machine are killed and return empty
   transfer  a load during which a quarter of the shards hand over, once a second
   kill      a load during which a quarter of the leaders are killed, every six seconds
+  grow, shrink
+            a load through the gateways, or of the Go client, while the shard count rises by a quarter, or returns
   service-kill, service-pause
             a load through the gateways of four machines, while the fifth's is killed, or paused for two seconds
   <number>  a load of that many reads a second, and a sixteenth as many writes
@@ -20,6 +22,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import signal
 import statistics
 import subprocess
@@ -49,6 +52,7 @@ from cluster import (
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 IDLE_SECONDS = 5
 WIPE_DELAY_SECONDS = 4
+RESIZE_DELAY_SECONDS = 2
 WIPED_MACHINE = "m1"
 ROUND_COUNT = 4
 SERVICE_FAULT_SECONDS = 2
@@ -60,7 +64,7 @@ def format_milliseconds(*nanoseconds: float) -> str:
 
 
 def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None] | None = None) -> tuple[Result, str]:
-    """Returns the bench's result and a summary of it. inject_fault runs beside the bench."""
+    """Returns the bench's result and a summary of it. inject_fault runs beside the bench, and ends one with --duration=0."""
     sampler = UsageSampler(cluster.list_process_ids())
     sampler.start()
     command = [*cluster.get_bench_command(), "--json", "--cpus", format_cpus(0, 0.25), *flags]
@@ -70,6 +74,8 @@ def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None
                 wait_for_debits(cluster, bench)
                 with use_follower_cpus():
                     inject_fault()
+                if "--duration=0" in flags:
+                    bench.send_signal(signal.SIGINT)
         sampler.stop_event.set()
         output.seek(0)
         log.seek(0)
@@ -239,6 +245,31 @@ def measure_wipe(cluster: Cluster, flags: list[str]) -> str:
     )
 
 
+def measure_resize(cluster: Cluster, flags: list[str], shard_count: int) -> str:
+    """A pause lasts from the proposal of a release until the mover learns of the activation."""
+    command = [cluster.server_program, "shard", "resize", str(shard_count), "--retire-after=0", "--timeout=4m", "--data-dir", str(cluster.data_directory)]
+    output, elapsed_seconds = "", 0.0
+
+    def resize_cluster() -> None:
+        nonlocal output, elapsed_seconds
+        time.sleep(RESIZE_DELAY_SECONDS)
+        start_time = time.monotonic()
+        output = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False).stdout
+        elapsed_seconds = time.monotonic() - start_time
+
+    if "client" not in flags:
+        flags = [*flags, "--gateways", ",".join(f"127.0.0.1:{port}" for port in cluster.gateway_ports)]
+    result, summary = run_load(cluster, [*flags, f"--warm-up={RESIZE_DELAY_SECONDS}s", "--duration=0"], resize_cluster)
+    if "the slots are spread" not in output:
+        return f"INCOMPLETE: {output[-300:]}; {summary}"
+    pauses = [int(pause) for pause in re.findall(r"paused for (\d+) ms", output)]
+    return (
+        f"{shard_count} shards in {elapsed_seconds:.0f} s; {len(pauses)} moves, {output.count('starting again')} retried, "
+        f"pause median/worst {statistics.median(pauses):.0f}/{max(pauses)}; "
+        f"longest read/write {format_milliseconds(result['reads']['max_ns'], result['writes']['max_ns'])}; {summary}"
+    )
+
+
 def measure_leader_changes(cluster: Cluster, flags: list[str], change_leaders: Callable[[Cluster, list[int]], None], period: float) -> str:
     """Unlike leasekv chaos, this keeps the checker's traffic and the fault injection off the generator's CPUs."""
     shards = list(range(max(1, cluster.shard_count // 4)))
@@ -292,6 +323,8 @@ def run_step(cluster: Cluster, step: str, common_flags: list[str], override_flag
         "preload": measure_preload,
         "restart": measure_restart,
         "wipe": measure_wipe,
+        "grow": partial(measure_resize, shard_count=cluster.shard_count + max(1, cluster.shard_count // 4)),
+        "shrink": partial(measure_resize, shard_count=cluster.shard_count),
         "transfer": partial(measure_leader_changes, change_leaders=transfer_leaders, period=1),
         "kill": partial(measure_leader_changes, change_leaders=kill_leaders, period=6),
         "service-kill": partial(measure_service_fault, fault_signal=signal.SIGKILL),

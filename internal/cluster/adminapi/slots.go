@@ -1,6 +1,8 @@
 package adminapi
 
 import (
+	"time"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -53,6 +55,8 @@ type MoveProgress struct {
 	LacksMemory bool   `json:"lacks_memory,omitempty"`
 	// CopiedSize counts the bytes of records and effects that the target has applied.
 	CopiedSize int64 `json:"copied_bytes"`
+	// Pause bounds the time in which the slots answered nothing. It is 0 unless this mover has proposed both the release and the activation.
+	Pause time.Duration `json:"pause_ns"`
 }
 
 // FoundingRequest fences a node of a starting shard, if its configuration document has Epoch as that shard's FoundingEpoch.

@@ -79,7 +79,7 @@ func (m *hostedMove) runToEnd() {
 			m.mover.Cancel(errors.New("the node that began the copy has failed"))
 		}
 		outcome, delay, err := m.mover.AdvanceMove(clock.Instant(time.Since(startTime)))
-		progress := adminapi.MoveProgress{Outcome: outcome, CopiedSize: m.copiedSize}
+		progress := adminapi.MoveProgress{Outcome: outcome, CopiedSize: m.copiedSize, Pause: m.pause}
 		if outcome == mover.OutcomeCancelled {
 			err = m.mover.GetCause()
 		}
@@ -107,9 +107,10 @@ func (s meteredShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) 
 		m.releaseTime = time.Now()
 	}
 	if isApplied, err = s.Link.ProposeStep(step); isApplied {
-		if m.copiedSize += int64(len(step.Data)); step.Kind == kv.StepActivate && !m.releaseTime.IsZero() {
-			m.pause = time.Since(m.releaseTime)
-		}
+		m.copiedSize += int64(len(step.Data))
+	}
+	if step.Kind == kv.StepActivate && !m.releaseTime.IsZero() {
+		m.pause = time.Since(m.releaseTime)
 	}
 	return isApplied, err
 }

@@ -163,7 +163,11 @@ func (a *attempt) recordOutcome(document *configuration.Document, plan *configur
 	case move == nil || progress.Outcome == mover.OutcomePending:
 	case progress.Outcome == mover.OutcomeMoved:
 		document.RecordMove(move)
-		plan.AddProgress(1, fmt.Sprintf("moved %v: %.1f MiB in %.1f s", move, float64(progress.CopiedSize)/mebibyte, time.Since(a.startTime).Seconds()))
+		line := fmt.Sprintf("moved %v: %.1f MiB in %.1f s", move, float64(progress.CopiedSize)/mebibyte, time.Since(a.startTime).Seconds())
+		if progress.Pause > 0 {
+			line += fmt.Sprintf(", paused for %.0f ms", progress.Pause.Seconds()*1000)
+		}
+		plan.AddProgress(1, line)
 		plan.RemoveMove(*move)
 	case progress.Outcome == mover.OutcomeInterrupted:
 		abandonMove(plan, *move, "a restore or recover has interrupted it")
