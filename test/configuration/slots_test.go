@@ -59,6 +59,7 @@ func TestMovedSlotKeepsItsKeysAndRequestIDsInASecuredCluster(t *testing.T) {
 	c.sendToOwner(user, "DEBIT", key, "30", "request-1")
 	require.Equal(t, "70", c.sendToOwner(user, "GET", key))
 
+	c.requireMachineCannotMoveSlots()
 	c.sendToOwner(user, "DEBIT", key, "5", "request-2")
 	c.requireSuccess("shard", "move", "--key", key, "--to=0")
 	c.requireOwner(user, key, 0)

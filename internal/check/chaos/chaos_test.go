@@ -263,7 +263,7 @@ func TestChaosCommandRejectsBadInput(t *testing.T) {
 }
 
 func TestMaintenanceKeepsThePromises(t *testing.T) {
-	for _, name := range []string{"drain", "rebalance", "replace", "grow", "removed-returns", "two-changes"} {
+	for _, name := range []string{"drain", "rebalance", "replace", "grow", "removed-returns", "two-changes", "resize-faults"} {
 		t.Run(name, func(t *testing.T) {
 			options := newTestOptions(t)
 			options.ShardCount, options.ReplicaCount = 2, 3

@@ -87,8 +87,11 @@ func (p *prober) sendProbes(ctx context.Context, socket net.Conn, pending chan<-
 	if p.isReadOnly {
 		requests = resp.AppendCommand(requests, "READONLY")
 	}
-	for ; ctx.Err() == nil; requests = requests[:0] {
+	for probeCount := 0; ctx.Err() == nil; probeCount, requests = probeCount+1, requests[:0] {
 		operation := history.Operation{Command: history.Get, Key: p.getRegister(), Node: p.node.ID, IsReadOnly: p.isReadOnly}
+		if p.stayingKey != "" && probeCount%2 == 0 {
+			operation.Key = p.stayingKey
+		}
 		operation.Start = p.session.readClock()
 		pending <- operation
 		requests = resp.AppendCommand(resp.AppendCommand(requests, "GET", operation.Key), "INFO", "replication", "stats")

@@ -92,14 +92,14 @@ func (o *Options) validateCluster() error {
 
 // session is one run: a cluster, its load, and the record of what was done to it.
 type session struct {
-	options   Options
-	cluster   *topology.Cluster
-	local     *localCluster // nil for Observe
-	load      *bench.Load
-	workload  *workload
-	isPlanned bool // see Scenario
-	startTime time.Time
-	random    *rand.Rand // used only by the scenario's own goroutine
+	options               Options
+	cluster               *topology.Cluster
+	local                 *localCluster // nil for Observe
+	load                  *bench.Load
+	workload              *workload
+	isPlanned, movesSlots bool // see Scenario
+	startTime             time.Time
+	random                *rand.Rand // used only by the scenario's own goroutine
 
 	mutex sync.Mutex // guards run
 	run   history.Run
@@ -127,7 +127,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	}
 	s := newSession(scenario.Name, local.Topology, options)
 	s.local, s.run.HasServingIntervals = local, !local.Topology.IsQuorumRead
-	s.isPlanned, s.run.HasFeedConsumer = scenario.isPlanned, scenario.followsFeed
+	s.isPlanned, s.movesSlots, s.run.HasFeedConsumer = scenario.isPlanned, scenario.movesSlots, scenario.followsFeed
 	return s.recordHistory(ctx, func() error {
 		start := &script{session: s, ctx: ctx}
 		if start.waitForGrants(s.cluster.GetMachineNames()); start.err != nil {

@@ -28,6 +28,8 @@ type Scenario struct {
 	// isPlanned means that no request may fail. rebalanceDelay 0 keeps leaders where they are.
 	isPlanned      bool
 	rebalanceDelay time.Duration
+	// movesSlots selects sampled keys that a resize moves.
+	movesSlots bool
 	// followsFeed adds a consumer of the change feed, for P9.
 	followsFeed bool
 	// localArguments are further arguments of leasekv local.
@@ -46,9 +48,9 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listZoneScenarios(), listServiceScenarios())
+	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listResizeScenarios(), listZoneScenarios(), listServiceScenarios())
 	for index := range scenarios {
-		scenarios[index].IsStandard, scenarios[index].followsFeed = true, true
+		scenarios[index].IsStandard, scenarios[index].followsFeed = true, !scenarios[index].movesSlots
 	}
 	return append(scenarios,
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule, followsFeed: true},

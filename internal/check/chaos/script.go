@@ -90,9 +90,10 @@ func (s *session) newScript(ctx context.Context) *script {
 
 func (s *session) listShards() []int { return slot.ListShards(s.cluster.ShardCount) }
 
-func listNodeShards(nodes []topology.Node) (shards []int) {
+// listNodeShards counts a shard that a resize has added as the one whose sampled keys it takes.
+func (s *session) listNodeShards(nodes []topology.Node) (shards []int) {
 	for _, node := range nodes {
-		shards = append(shards, node.Shard)
+		shards = append(shards, node.Shard%s.cluster.ShardCount)
 	}
 	slices.Sort(shards)
 	return slices.Compact(shards)
@@ -192,7 +193,7 @@ func (s *script) beginFaultWithServices(kind faultKind, nodes []topology.Node, m
 		return errors.Join(err, services.Wait())
 	}
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
-	record.Shards, record.LoopLag = listNodeShards(nodes), kind.loopLag
+	record.Shards, record.LoopLag = s.listNodeShards(nodes), kind.loopLag
 	record.DelaysMessages, record.RestartsNodes = kind.delaysMessages, kind.restartsNodes
 	current := &activeFault{record: record, end: func(ctx context.Context) error { return applyToAll(ctx, kind.end, false) }}
 	s.runStep(kind.description, func(ctx context.Context) error {

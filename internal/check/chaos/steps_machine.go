@@ -26,7 +26,7 @@ func loseMachines(machineCount int, kind faultKind) func(*script) {
 }
 
 func (s *script) loseNodes(kind faultKind, nodes []topology.Node) {
-	s.waitForFollowerReads(listNodeShards(nodes)...)
+	s.waitForFollowerReads(s.listNodeShards(nodes)...)
 	s.beginFault(kind, nodes...)
 	s.expectFollowerReads(s.scaleTimeout(0.8), nodes)
 	s.sleepTimeouts(1.4)
@@ -76,7 +76,7 @@ func (s *script) waitForFollowerReads(shards ...int) {
 func (s *script) expectFollowerReads(duration time.Duration, faultyNodes []topology.Node) {
 	start := s.readClock()
 	s.sleepFor(duration)
-	for _, s.shard = range listNodeShards(faultyNodes) {
+	for _, s.shard = range s.listNodeShards(faultyNodes) {
 		for _, node := range s.cluster.GetShardNodes(s.shard) {
 			if !slices.Contains(faultyNodes, node) {
 				s.recordExpectation(history.Expectations, s.workload.checkReadOnlyAnswer(node, start) == nil, "node %d answers a READONLY read within %v of the fault", node.ID, duration)

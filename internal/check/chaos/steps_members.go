@@ -93,14 +93,17 @@ func (s *script) adoptCluster(cluster *topology.Cluster) {
 	}
 }
 
-// applyPlan gives the new nodes ports that are reserved until the cluster stops.
-func (s *script) applyPlan(ctx context.Context, operator *member.Operator, fillPlan func(*member.Plan) error) error {
+// reserveNewNodePorts reserves ports for as many nodes as the first cluster has, until the cluster stops.
+func (s *script) reserveNewNodePorts() (err error) {
 	if s.local.newNodePorts == nil {
-		ports, err := supervisor.ReservePorts(topology.PortsPerNode * len(s.cluster.Nodes))
-		if err != nil {
-			return err
-		}
-		s.local.newNodePorts = ports
+		s.local.newNodePorts, err = supervisor.ReservePorts(topology.PortsPerNode * len(s.cluster.Nodes))
+	}
+	return err
+}
+
+func (s *script) applyPlan(ctx context.Context, operator *member.Operator, fillPlan func(*member.Plan) error) error {
+	if err := s.reserveNewNodePorts(); err != nil {
+		return err
 	}
 	return operator.ApplyChange(ctx, func(plan *member.Plan) error {
 		plan.BasePort = s.local.newNodePorts.BasePort

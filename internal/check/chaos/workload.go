@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 const (
@@ -59,7 +60,9 @@ type shardWorkload struct {
 	*workload
 	shard     int
 	keyPrefix string
-	payments  *paymentWorkload
+	// stayingKey, unless empty, is never written and never moves. Its probes show the shard's leases while the other keys are elsewhere.
+	stayingKey string
+	payments   *paymentWorkload
 	// sequence makes values and request IDs unique.
 	sequence  atomic.Int64
 	lastValue atomic.Int64 // of a register; the expected value of the next compare-and-swap
@@ -85,15 +88,32 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 	}
 	w := &workload{session: s, recorder: recorder, client: connection, gateways: gatewayPool{session: s}, shards: make([]*shardWorkload, s.cluster.ShardCount)}
 	nonce := cryptorand.Text()[:6]
-	for tag, missingCount := 0, len(w.shards); missingCount > 0; tag++ {
-		prefix := fmt.Sprintf("chaos:%s{%d}", nonce, tag)
-		if shard := connection.FindShard(prefix); w.shards[shard] == nil {
-			w.shards[shard] = &shardWorkload{workload: w, shard: shard, keyPrefix: prefix}
-			w.shards[shard].payments = newPaymentWorkload(w.shards[shard])
-			missingCount--
+	slotMap := s.cluster.BuildSlotMap()
+	for shard := range w.shards {
+		current := &shardWorkload{workload: w, shard: shard}
+		sampled := slotMap.GetSlots(shard)
+		if len(sampled) == 0 {
+			connection.Close()
+			return nil, fmt.Errorf("shard %d has no slots", shard)
 		}
+		if s.movesSlots {
+			var staying slot.Set
+			sampled, staying = selectSampledSlots(sampled[0])
+			current.stayingKey = findKeyPrefix(nonce, staying)
+		}
+		current.keyPrefix = findKeyPrefix(nonce, sampled)
+		current.payments, w.shards[shard] = newPaymentWorkload(current), current
 	}
 	return w, nil
+}
+
+// findKeyPrefix returns a prefix whose hash tag has one of slots.
+func findKeyPrefix(nonce string, slots slot.Set) string {
+	for tag := 0; ; tag++ {
+		if prefix := fmt.Sprintf("chaos:%s{%d}", nonce, tag); slots.Contains(slot.ComputeSlot([]byte(prefix))) {
+			return prefix
+		}
+	}
 }
 
 // connectClients opens the connections of all workers and probes, which record nothing until start is
@@ -312,6 +332,9 @@ func (w *shardWorkload) readFinalShardValues(ctx context.Context) {
 	}
 	for _, debit := range w.finalDebits {
 		executeUntilAnswered(debit)
+	}
+	if w.stayingKey != "" {
+		executeUntilAnswered(history.Operation{Command: history.Get, Key: w.stayingKey, IsFinal: true})
 	}
 	for generation := range w.generation + 1 {
 		register, account := w.formatKeys(generation)

@@ -1,0 +1,26 @@
+package hints
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+func TestHintsOfAddedShardsReplaceNoOthers(t *testing.T) {
+	const shardCount = 7
+	receiver := NewGossip(Options{ShardCount: 3})
+	sender := NewGossip(Options{ShardCount: 3, Send: func(_ raft.NodeID, payload []byte) { require.NoError(t, receiver.ReceiveMessage(1, payload)) }})
+	for shard := range shardCount {
+		sender.PublishLeader(shard, raft.NodeID(10+shard), 1)
+		sender.PublishSubstitution(shard, Substitution{Substitute: raft.NodeID(20 + shard)})
+	}
+	sender.HandleConnected(2)
+	sender.Process()
+	for shard := range shardCount {
+		require.Equal(t, raft.NodeID(10+shard), receiver.GetTable().GetHint(shard).Leader)
+		require.Equal(t, raft.NodeID(20+shard), receiver.GetTable().GetSubstitution(shard).Substitute)
+	}
+	require.Zero(t, receiver.GetTable().GetHint(shardCount))
+}
