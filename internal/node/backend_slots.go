@@ -46,7 +46,7 @@ func (b slotBackend) ProposeMoveStep(ctx context.Context, step kv.MoveStep, must
 			}
 			done(result, errors.Join(err, reportErr))
 		}
-		if err := b.node.replica.ProposeMoveStep(step, b.GetView().MemoryLimit, complete); err != nil {
+		if err := b.node.replica.ProposeMoveStep(step, mover.ComputeImportLimit(b.GetView().MemoryLimit), complete); err != nil {
 			complete(false, err)
 		}
 	})

@@ -24,7 +24,7 @@ func TestTargetWithoutMemoryIsRefusedBeforeAndDuringAMove(t *testing.T) {
 			require.Equal(t, "OK", c.sendToOwner("", "SET", fmt.Sprint(tag, index), value))
 		}
 	}
-	require.Regexp(t, `nothing was changed: the target lacks the memory for the slots: shard 0 would hold about .* memory_limit_mib is 4`, c.requireFailure("shard", "resize", "1"))
+	require.Regexp(t, `nothing was changed: the target lacks the memory for the slots: shard 0 would hold about .* memory_limit_mib = 4`, c.requireFailure("shard", "resize", "1"))
 
 	// The estimate for one slot is far too low.
 	require.Contains(t, c.requireFailure("shard", "move", "--key=b", "--to=1"), "is incomplete: did not move slots 3300-3300 from shard 0 to 1: the target lacks the memory")

@@ -88,8 +88,9 @@ func (d *Document) ConcernsNodes(previous *Document) bool {
 	isMoving := slices.ContainsFunc(d.Plans, func(plan Plan) bool { return len(plan.Moves) > 0 })
 	hasEqualShards := slices.EqualFunc(d.Shards, previous.Shards, func(a, b Shard) bool {
 		hasEqualMembers := HasReached(a.Layout, b.Layout) && HasReached(b.Layout, a.Layout)
-		return (a.SlotVersion == b.SlotVersion && slices.Equal(a.Slots, b.Slots) || isMoving) && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
+		hasEqualSlots := a.SlotVersion == b.SlotVersion && slices.Equal(a.Slots, b.Slots) || isMoving && a.IsStarting() == b.IsStarting()
+		return hasEqualSlots && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
 	})
 	return !hasEqualShards || d.GetGroupID() != previous.GetGroupID() || d.Group.Revision != previous.Group.Revision || previous.Revision.Index == 0 && d.Revision.Index > 0 ||
-		d.Users != previous.Users || !slices.Equal(d.Settings, previous.Settings) || !slices.Equal(d.Machines, previous.Machines)
+		previous.LastMoveID == 0 && d.LastMoveID > 0 || d.Users != previous.Users || !slices.Equal(d.Settings, previous.Settings) || !slices.Equal(d.Machines, previous.Machines)
 }

@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -39,17 +40,49 @@ func (e executor) retireShards(ctx context.Context) error {
 			return err
 		}
 	}
-	var lastEpoch raft.Epoch
-	for shard := neededCount; shard < len(document.Shards); shard++ {
-		report, _ := e.GetClient().ConnectShard(ctx, shard).ReadReport() // Without a leader, the epoch of the shard's last move stands.
-		lastEpoch = max(lastEpoch, report.Term.GetEpoch())
+	reports, err := e.fetchFinalReports(ctx, neededCount)
+	if err != nil {
+		return err
 	}
 	return e.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
-		if document.CountNeededShards(getMinShardCount(plan)) < len(document.Shards) {
-			document.LastRetiredEpoch = max(document.LastRetiredEpoch, lastEpoch)
-			document.RetireShards(getMinShardCount(plan))
-			plan.AddProgress(1, "retired "+subject)
+		if document.CountNeededShards(getMinShardCount(plan)) > neededCount || len(document.Shards) == neededCount {
+			return
 		}
+		for shard := neededCount; shard < len(document.Shards); shard++ {
+			report, hasReported := reports[shard]
+			if !document.Shards[shard].IsStarting() && (!hasReported || mayHoldOnlyCopy(report)) {
+				plan.Error = fmt.Sprintf("did not retire %s, because shard %d has no leader, or holds slots that the configuration does not record: %s", subject, shard, reassignmentAdvice)
+				plan.AddProgress(1, plan.Error)
+				return
+			}
+			document.LastRetiredEpoch = max(document.LastRetiredEpoch, report.Term.GetEpoch())
+		}
+		document.RetireShards(neededCount)
+		plan.AddProgress(1, "retired "+subject)
+	})
+}
+
+// mayHoldOnlyCopy is true for the remains of a move that a restore or recover has interrupted.
+func mayHoldOnlyCopy(report adminapi.SlotReport) bool {
+	return len(report.ListSlots(kv.SlotServed, kv.SlotImporting, kv.SlotReleased, kv.SlotDisabled)) > 0
+}
+
+// fetchFinalReports asks the shards from firstShard on, except the starting ones. It waits for their leaders unless the plan is cancelled.
+func (e executor) fetchFinalReports(ctx context.Context, firstShard int) (map[int]adminapi.SlotReport, error) {
+	reports := map[int]adminapi.SlotReport{}
+	return reports, e.retryStep(ctx, "retirement", func() (failure error) {
+		client := e.GetClient()
+		for shard := firstShard; shard < client.GetCluster().ShardCount; shard++ {
+			if client.GetCluster().IsShardStarting(shard) {
+				continue
+			}
+			if report, err := client.ConnectShard(ctx, shard).ReadReport(); err == nil {
+				reports[shard] = report
+			} else if e.isActive(client.GetDocument()) {
+				failure = err
+			}
+		}
+		return failure
 	})
 }
 

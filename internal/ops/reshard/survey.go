@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -91,8 +92,8 @@ func (s *survey) checkMemory(document *configuration.Document, moves []configura
 		sizes[move.TargetShard] += s.dataSizes[move.SourceShard] * int64(move.Slots.CountSlots()) / int64(document.Shards[move.SourceShard].Slots.CountSlots())
 	}
 	for _, move := range moves {
-		if size := sizes[move.TargetShard]; size > s.memoryLimit {
-			return fmt.Errorf("%w: shard %d would hold about %.1f MiB, and memory_limit_mib is %d", replica.ErrImportTooLarge, move.TargetShard, float64(size)/mebibyte, s.memoryLimit/mebibyte)
+		if size := sizes[move.TargetShard]; size > mover.ComputeImportLimit(s.memoryLimit) {
+			return fmt.Errorf("%w: shard %d would hold about %.1f MiB, more than 90%% of memory_limit_mib = %d", replica.ErrImportTooLarge, move.TargetShard, float64(size)/mebibyte, s.memoryLimit/mebibyte)
 		}
 	}
 	return nil

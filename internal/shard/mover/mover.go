@@ -37,6 +37,9 @@ type Plan struct {
 	SourceEpoch, TargetEpoch raft.Epoch
 }
 
+// ComputeImportLimit returns the size up to which a move may fill its target. The rest of memoryLimit is left to the target's own writes.
+func ComputeImportLimit(memoryLimit int64) int64 { return memoryLimit - memoryLimit/10 }
+
 // Options configures a Mover.
 type Options struct {
 	Plan
@@ -211,6 +214,9 @@ func (m *Mover) proposeToTarget(step kv.MoveStep) (delay time.Duration, err erro
 
 func proposeStep(shard Shard, step kv.MoveStep) (delay time.Duration, err error) {
 	isApplied, err := shard.ProposeStep(step)
+	if errors.Is(err, replica.ErrImportTooLarge) {
+		return retryDelay, err
+	}
 	if err != nil {
 		return retryDelay, fmt.Errorf("propose a step of kind %d for plan %d: %w", step.Kind, step.ID, err)
 	}
