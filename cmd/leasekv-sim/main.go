@@ -24,7 +24,10 @@ import (
 
 var errViolation = errors.New("a check failed; replay its seed with: leasekv-sim trace SEED")
 
-const serviceUsage = "run a machine service beside each node"
+const (
+	serviceUsage    = "run a machine service beside each node"
+	sequencingUsage = "as --service, and let the services append writes"
+)
 
 func main() {
 	// Runs allocate quickly and keep little, so the default would collect garbage constantly.
@@ -53,6 +56,7 @@ func newRunCommand() *cobra.Command {
 	command.Flags().Uint64Var(&sweep.SeedCount, "seeds", 10_000, "number of seeds")
 	command.Flags().IntVar(&sweep.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
 	command.Flags().BoolVar(&sweep.Options.UsesService, "service", false, serviceUsage)
+	command.Flags().BoolVar(&sweep.Options.UsesSequencing, "sequencing", false, sequencingUsage)
 	command.Flags().StringVar(&reportPath, "report", "", "also write the report to this file, as JSON for merge")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if sweep.WorkerCount < 1 || sweep.SeedCount < 1 {
@@ -97,6 +101,7 @@ func newTraceCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&options.UsesService, "service", false, serviceUsage)
+	command.Flags().BoolVar(&options.UsesSequencing, "sequencing", false, sequencingUsage)
 	return command
 }
 

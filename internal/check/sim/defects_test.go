@@ -29,6 +29,12 @@ var serviceDefects = []*bool{
 	&defect.ReadIgnoresServiceCommit, &defect.ServiceAckRenewsLease, &defect.SharedReadIgnoresService, &defect.EarlierReaderRoundCounts,
 }
 
+// sequencingDefects have no effect without Options.UsesSequencing.
+var sequencingDefects = []*bool{
+	&defect.BothAppend, &defect.SendBeforePublish, &defect.PermitTimeStands, &defect.PermitNeverExpires, &defect.StreamContinues,
+	&defect.ReadIgnoresSequenced, &defect.SharedReadIgnoresSequenced, &defect.ScriptIgnoresSequenced,
+}
+
 // TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted
 // defect, and the same seed to pass without it. The switches are global, so nothing runs in parallel.
 func TestEveryDefectIsDetected(t *testing.T) {
@@ -60,7 +66,7 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			if slices.Contains(adaptiveDefects, isPlanted) {
 				firstSeed = FirstAdaptiveSeed
 			}
-			options := Options{UsesService: slices.Contains(serviceDefects, isPlanted)}
+			options := Options{UsesService: slices.Contains(serviceDefects, isPlanted), UsesSequencing: slices.Contains(sequencingDefects, isPlanted)}
 			violation := findViolation(t, options, firstSeed, 20_000, Check.IsSafety)
 			t.Log(violation)
 			*isPlanted = false

@@ -47,6 +47,7 @@ func (i *faultGenerator) stepClocks(target *node, duration time.Duration) bool {
 	}
 	target.recordClockGain(sources...)
 	target.isolateClockFault()
+	i.runIntoStreams(i.computeCommitTime())
 	i.scheduleWrites(2, 0)
 	return true
 }

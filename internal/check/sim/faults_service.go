@@ -38,6 +38,7 @@ func (i *faultGenerator) runIntoBurst(target *node) *serviceProcess {
 
 // startSteadyWrites spreads count writes and some reads evenly over span, so that grants and routes stay open.
 func (i *faultGenerator) startSteadyWrites(count int, span time.Duration) {
+	i.scheduleStreams(count, span)
 	for number := range count {
 		i.scheduleRequest(span*time.Duration(number)/time.Duration(count), func() { i.sendPipeline(i.drawPipeline(1), 0) })
 	}
@@ -49,6 +50,7 @@ func (i *faultGenerator) openGrants() {
 	i.startSteadyWrites(10, span)
 	i.scheduleReads(2, span)
 	i.runFor(i.random.drawUniform(span/3, span))
+	i.runIntoStreams(2 * span)
 }
 
 func (i *faultGenerator) cutServiceLinks(target *node, duration time.Duration) bool {

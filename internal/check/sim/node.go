@@ -89,6 +89,7 @@ type process struct {
 	failure error
 	diskJobs
 	sessions
+	sequencing sequencing
 
 	hasLoaded bool
 	// isLastToRecover is true once a recovery has begun after the end of all other processes with this ID.
@@ -203,7 +204,7 @@ func (n *node) startProcess() {
 	n.process, n.forcesRecovery, p.store = p, false, store
 	n.startCount++
 	p.copyDetector = copycheck.NewDetector(n.id, store, n.startCount)
-	p.replica = replica.New(replica.Options{
+	p.replica = replica.New(p.addSequencingOptions(replica.Options{
 		ID: n.id, Members: n.members, PreferredLeader: c.settings.PreferredLeader, Timing: n.timing,
 		IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout, RebalanceDelay: c.settings.RebalanceDelay,
 		Clock: &n.clock, IsClockRunning: n.clock.isRunning, Network: n, Store: store, Executor: p, Seed: c.random.Uint64(),
@@ -218,7 +219,7 @@ func (n *node) startProcess() {
 		FileCheckInterval: c.settings.FileCheckInterval,
 		FeedCapacity:      c.settings.FeedCapacity,
 		GetWallTime:       func() kv.WallTime { return kv.WallTime(c.now.Milliseconds()) },
-	})
+	}))
 	p.startSessions()
 	n.connectToService()
 	c.reportConnections(n)

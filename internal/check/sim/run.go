@@ -53,6 +53,8 @@ type Options struct {
 	ExceedsClockPause bool
 	// UsesService runs a machine service beside each node, and adds its faults.
 	UsesService bool
+	// UsesSequencing implies UsesService, and also sends writes to the leaders' services.
+	UsesSequencing bool
 }
 
 // Result describes one run.
@@ -76,7 +78,7 @@ const firstMixedSeed = 5000
 // Run simulates seed: initialization, faults, a majority reconnecting, and full convergence.
 // Some seeds then lose their majority, start a new epoch, and repeat the last three phases.
 func Run(seed uint64, options Options) Result {
-	options.UsesService = options.UsesService || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%2 == 0
+	options.UsesService = options.UsesService || options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%2 == 0
 	c := newCluster(seed, drawSettings(seed), options)
 	c.programs = drawProgramChecker(seed)
 	defer c.closeNodes()

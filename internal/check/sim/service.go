@@ -22,6 +22,7 @@ type serviceProcess struct {
 	logBlockCount int64
 	newestGrant   grant.ID
 	awaited       awaitedRound
+	sent          sentEntries
 	// inputs wait in the process's sockets.
 	inputs                         []func()
 	isBusy, isCommitTimerScheduled bool
@@ -57,7 +58,7 @@ func (n *node) startServiceWithLog(blockCount int64) {
 	}
 	c.writeTrace("%v starts a service with %s", n, log.GetReference().Path)
 	s.log, s.commits, n.services = log, &grant.CommitTable{WakeService: s.wakeProcess}, append(n.services, s)
-	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, Logger: slog.New(storageLogHandler{n})})
+	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, FinishWrite: finishStreamWrite, Logger: slog.New(storageLogHandler{n})})
 	n.attachService()
 }
 
@@ -163,6 +164,7 @@ func (s *serviceProcess) handleInputs() {
 	s.inputs, s.isBusy = nil, false
 	s.checkReaderRounds()
 	s.service.CollectRecords()
+	s.sequenceWrites()
 	s.scheduleStep(s.drawStepLatency(), s.flushOutput)
 	if s.write != nil || !s.service.HasRecords() {
 		return

@@ -64,6 +64,7 @@ func (s *serviceProcess) observeMessage(message *grant.Message) {
 	}
 	n.maxSentIndex = max(n.maxSentIndex, message.Match, message.Commit)
 	c.checkServiceMessage(n, message)
+	s.checkSentEntries(message)
 	c.checkSharedReads(nil)
 	switch message.Kind {
 	case grant.MessageRefusal:

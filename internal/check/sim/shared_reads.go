@@ -78,7 +78,7 @@ func (*sharedTable) ConvertLease(lease raft.SharedLease) (raft.SharedLease, bool
 
 func (t *sharedTable) OfferTable(memory kv.SharedMemory, term raft.Term) {
 	n, c := t.process.node, t.process.node.cluster
-	if memory == t.memory && term == t.term && n.getService() == t.service {
+	if t.process.sequencing.runRacingStream(); memory == t.memory && term == t.term && n.getService() == t.service {
 		return
 	}
 	commits := new(grant.CommitTable)

@@ -60,6 +60,7 @@ func (w *workload) scheduleReads(count int, span time.Duration) {
 func (w *workload) scheduleWrites(count int, span time.Duration) {
 	w.scheduleTransactions(count, span)
 	w.schedulePrograms(count, span)
+	w.scheduleStreams(count, span)
 	for count > 0 {
 		writeCount := drawElement(w.random, 1, 1+w.random.IntN(count))
 		count -= writeCount

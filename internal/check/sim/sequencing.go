@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+)
+
+const (
+	pathSequencedWrite     Path = "sequencing/write-acknowledged"
+	pathSequencedDeclined  Path = "sequencing/write-declined"
+	pathSequencedUncertain Path = "sequencing/write-uncertain"
+	pathSequencedInside    Path = "sequencing/write-inside-an-iteration"
+)
+
+var errDeclined = errors.New("the service has declined the write")
+
+// sequencing is the part of a process that implements replica.SequencingHost.
+type sequencing struct {
+	// A reply is an index into outcomes.
+	outcomes []outcome
+	// racingStreams send their next write inside the next iteration of the process.
+	racingStreams []*writeStream
+}
+
+// addSequencingOptions returns options unchanged without Options.UsesSequencing.
+func (p *process) addSequencingOptions(options replica.Options) replica.Options {
+	if getWallTime := options.GetWallTime; p.node.cluster.options.UsesSequencing {
+		options.Sequencing, options.GetRetention = &p.sequencing, func() time.Duration { return requestIDRetention }
+		options.GetWallTime = func() kv.WallTime {
+			p.sequencing.runRacingStream()
+			return getWallTime()
+		}
+	}
+	return options
+}
+
+func (s *sequencing) AllowsSequencing() bool {
+	s.runRacingStream()
+	return true
+}
+
+func (s *sequencing) AppendSequencedReply(output []byte, applied *kv.Result) []byte {
+	s.outcomes = append(s.outcomes, outcome{kind: applied.Kind, integer: applied.Integer, isApproved: applied.IsApproved, reply: convertResult(applied)})
+	return strconv.AppendInt(output, int64(len(s.outcomes)-1), 10)
+}
+
+// runRacingStream lets the service run between two steps of the leader: before an append, a submission or a message.
+func (s *sequencing) runRacingStream() {
+	if len(s.racingStreams) == 0 || s.racingStreams[0].random.drawBool(0.6) {
+		return
+	}
+	stream := s.racingStreams[0]
+	s.racingStreams = s.racingStreams[1:]
+	if target := stream.target; !stream.isStopped && target == target.node.getService() && stream.now >= target.pausedUntil {
+		stream.countPath(pathSequencedInside)
+		stream.submitNextWrite()
+		target.sequenceWrites()
+		target.wakeProcess()
+	}
+}
+
+// writeStream sends writes to one service as a write channel does, but continues after a failure.
+type writeStream struct {
+	*workload
+	stream service.Stream
+	target *serviceProcess
+	// connection only checks the order of execution.
+	connection *connection
+	maxGap     time.Duration
+	unsent     []*writeAttempt
+	// unchecked begins with a write that the service holds.
+	unchecked []*streamWrite
+}
+
+type streamWrite struct {
+	service.Write
+	stream     *writeStream
+	attempt    *writeAttempt
+	isFinished bool
+}
+
+// scheduleStreams spreads about count writes for the services over span, with Options.UsesSequencing.
+func (w *workload) scheduleStreams(count int, span time.Duration) {
+	for w.options.UsesSequencing && count > 0 {
+		writeCount := 1 + w.random.IntN(count)
+		count -= writeCount
+		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.startStream(writeCount, span/time.Duration(writeCount)) })
+	}
+}
+
+func (w *workload) startStream(writeCount int, maxGap time.Duration) {
+	n := w.pickServer()
+	if n.process == nil || n.getService() == nil {
+		return
+	}
+	stream := &writeStream{workload: w, target: n.getService(), connection: n.process.openConnection(), maxGap: maxGap}
+	for range writeCount {
+		command := newRequestCommand(drawElement(w.random, kv.OpDebit, kv.OpCredit), 1+w.random.Int64N(60), strconv.AppendInt(nil, int64(len(w.writes)+1), 10))
+		command.Keys[0] = []byte(drawElement(w.random, "limit", "counter")) // Programs read the second.
+		stream.unsent = append(stream.unsent, w.newAttempt(w.registerWrite(command), 0))
+		for _, payment := range w.drawPayments() {
+			if attempt, isWrite := payment.(*writeAttempt); isWrite && attempt.write.command.RequestID != nil {
+				stream.unsent = append(stream.unsent, attempt)
+			}
+		}
+	}
+	stream.sendNextWrite()
+}
+
+func (s *writeStream) sendNextWrite() {
+	if racing := &s.connection.process.sequencing.racingStreams; s.random.drawBool(0.3) {
+		*racing = append(*racing, s)
+	} else {
+		s.target.postInput(s.submitNextWrite)
+	}
+}
+
+func (s *writeStream) submitNextWrite() {
+	if s.isStopped {
+		return
+	}
+	attempt := s.unsent[0]
+	if s.unsent = s.unsent[1:]; len(s.unsent) > 0 {
+		s.scheduleRequest(s.random.drawUniform(0, drawElement(s.random, 0, s.maxGap)), s.sendNextWrite)
+	}
+	attempt.write.attemptCount++
+	attempt.startVersion = s.getLastVersion()
+	logged := attempt.write.command
+	logged.HasExactRetention = true
+	s.writes[string(kv.AppendCommand(nil, &logged))] = attempt.write
+	write := &streamWrite{stream: s, attempt: attempt}
+	write.Write = service.Write{Grant: s.target.newestGrant, Stream: &s.stream, Command: attempt.write.encoded, Origin: write}
+	if s.random.drawBool(0.05) {
+		write.Deadline = s.target.node.clock.Now().Boot
+	}
+	s.unchecked = append(s.unchecked, write)
+	s.target.service.SubmitWrite(&write.Write)
+}
+
+func (s *serviceProcess) sequenceWrites() {
+	if c := s.node.cluster; c.options.UsesSequencing {
+		s.service.SequenceWrites(service.Conditions{Now: s.node.clock.Now(), WallTime: kv.WallTime(c.now.Milliseconds()), IsBusy: c.seed%3 == 0})
+	}
+}
+
+// finishStreamWrite is service.Options.FinishWrite. It checks the outcomes in the order of the writes.
+func finishStreamWrite(finished *service.Write) {
+	write := finished.Origin.(*streamWrite)
+	write.isFinished = true
+	for s := write.stream; len(s.unchecked) > 0 && s.unchecked[0].isFinished; s.unchecked = s.unchecked[1:] {
+		s.unchecked[0].checkOutcome()
+	}
+}
+
+func (w *streamWrite) checkOutcome() {
+	switch k := w.stream.connection; w.Status {
+	case readlink.StatusAnswered:
+		k.cluster.countPath(pathSequencedWrite)
+		index, _ := strconv.Atoi(string(w.Reply))
+		actual := w.stream.target.node.offeredGrants[w.Grant].process.sequencing.outcomes[index]
+		if w.attempt.write.payment == nil {
+			actual.reply = ""
+		}
+		w.attempt.checkReply(k, result{outcome: actual}, nil)
+	case readlink.StatusUncertain:
+		k.cluster.countPath(pathSequencedUncertain)
+		w.attempt.checkReply(k, result{}, replica.ErrUncertain)
+	default:
+		k.cluster.countPath(pathSequencedDeclined)
+		w.attempt.checkReply(k, result{}, errDeclined)
+	}
+}
+
+// runIntoStreams lets the next fault happen amid sequenced writes, which few writes of the leader interrupt.
+func (w *workload) runIntoStreams(span time.Duration) {
+	if !w.options.UsesSequencing {
+		return
+	}
+	if w.random.drawBool(0.5) {
+		// Log time, and with it the permit, waits for the first heartbeats of a term.
+		w.runFor(w.random.drawUniform(0, 2*w.settings.Timing.HeartbeatInterval))
+	}
+	for range 3 {
+		w.scheduleStreams(6, span)
+	}
+	w.scheduleReads(6, span)
+	if w.runFor(w.random.drawUniform(span/3, span)); w.random.drawBool(0.5) {
+		w.scheduleWrites(4, span/4)
+		w.runFor(w.random.drawUniform(0, span/2))
+	}
+}
+
+// sentEntries describes the appends of a leader's service under its last grant.
+type sentEntries struct {
+	grant   grant.ID
+	entries map[raft.Index]raft.Entry
+	// announcedKeys holds the entries up to commit.
+	commit        raft.Index
+	announcedKeys kv.PendingKeys
+}
+
+// checkSentEntries requires that a service sends only one entry for each index under a grant, even if none commits.
+func (s *serviceProcess) checkSentEntries(message *grant.Message) {
+	sent := &s.sent
+	if message.Kind != grant.MessageAppend {
+		return
+	}
+	if sent.grant != message.LeaderGrant {
+		*sent = sentEntries{grant: message.LeaderGrant, entries: map[raft.Index]raft.Entry{}}
+	}
+	entries, _ := grant.ViewEntries(bytes.Clone(message.EncodedEntries), nil)
+	for _, entry := range entries {
+		if previous, found := sent.entries[entry.Index]; found && previous.Checksum != entry.Checksum {
+			s.node.cluster.reportViolation(CheckDurability, "the service of %v sends two different entries at index %d", s.node, entry.Index)
+		}
+		sent.entries[entry.Index], sent.commit = entry, cmp.Or(sent.commit, entry.Index-1)
+	}
+	for ; sent.commit != 0 && sent.commit < message.Commit; sent.commit++ {
+		if entry, found := sent.entries[sent.commit+1]; found {
+			sent.announcedKeys.AddEntry(&entry)
+		}
+	}
+}
+
+// checkAnnouncedWrites requires that a read of key, which was not held, omits no write whose commit the service has announced.
+func (t *sharedTable) checkAnnouncedWrites(key string) {
+	n := t.process.node
+	if s := t.service; s != nil && n.process == t.process && n.offeredGrants[s.sent.grant] == (offeredGrant{t.process, t.term}) &&
+		s.sent.announcedKeys.IsWrittenAfter([]byte(key), t.process.replica.GetStatus().AppliedIndex) {
+		n.cluster.reportViolation(CheckConfirmation, "the service of %v serves %s without a write up to its announced commit %d", n, key, s.sent.commit)
+	}
+}
