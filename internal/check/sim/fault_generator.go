@@ -106,6 +106,9 @@ func newFaultGenerator(c *cluster) *faultGenerator {
 	if c.options.UsesService {
 		candidates = slices.Concat(candidates, serviceFaults)
 	}
+	if c.options.UsesSequencing {
+		candidates = slices.Concat(candidates, sequencingFaults)
+	}
 	for len(i.enabled) == 0 {
 		for _, candidate := range candidates {
 			if c.random.drawBool(enabledShare) {

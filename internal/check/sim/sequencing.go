@@ -24,6 +24,16 @@ const (
 
 var errDeclined = errors.New("the service has declined the write")
 
+// sequencingFaults join the other faults with Options.UsesSequencing.
+var sequencingFaults = []fault{{"clock-step-under-permit", 8, (*faultGenerator).stepClocksUnderPermit}}
+
+func (i *faultGenerator) stepClocksUnderPermit(_ *node, duration time.Duration) bool {
+	i.openGrants()
+	i.runFor(6 * i.computeCommitTime()) // The service then sees the step before the leader does.
+	leader := i.findLeader()
+	return leader != nil && i.stepClocks(leader, duration)
+}
+
 // sequencing is the part of a process that implements replica.SequencingHost.
 type sequencing struct {
 	// A reply is an index into outcomes.

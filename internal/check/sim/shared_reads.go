@@ -161,6 +161,8 @@ func (t *sharedTable) checkRead(read *sharedRead, result *sharedread.Result) {
 	c, actual := n.cluster, string(result.Values[0].GetValue())
 	if c.countPath(pathSharedRead); wasHeld {
 		c.countPath(pathHeldSharedRead)
+	} else {
+		t.checkAnnouncedWrites(key)
 	}
 	if read.window != sharedread.Untimed {
 		c.countPath(pathTimedSharedRead)

@@ -22,10 +22,7 @@ func runAsUser(c *connection, arguments [][]byte) error {
 		c.isEnding = true // The sender expects no reply.
 		return err
 	}
-	if c.login != gatewayLogin && c.login.user != "" {
-		user = c.login.user + "/" + user
-	}
-	c.announcedUser = user
-	c.node.SetUser(user)
+	c.announcedUser = c.qualifyUser(user)
+	c.node.SetUser(c.announcedUser)
 	return nil
 }

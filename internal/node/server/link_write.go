@@ -30,8 +30,9 @@ func (w *LinkWrite) ParseWrite(client Client, write *readlink.Write) bool {
 			return false
 		}
 	}
-	command, arguments, err := c.authorizeCommand(findCommand(arguments[0]), arguments)
-	if err != nil || !command.hasRequestID || command.appendResult != nil {
+	command, err := resolveCommand(findCommand(arguments[0]), arguments)
+	if err != nil || !readlink.IsWriteCommand(command.name) || !c.hasRole(command.role) ||
+		c.rules != nil && c.server.ruleChecker.checkRules(c.rules, command, arguments) != nil {
 		return false
 	}
 	w.Command = kv.Command{Keys: w.Keys, Values: w.Values[:0], KeyOptions: w.KeyOptions[:0], Retention: unknownRetention}

@@ -25,6 +25,5 @@ func GetMode() string { return cmp.Or(os.Getenv(Variable), DefaultMode) }
 // IsLogEnabled reports whether the service of this process stores and replicates entries, besides answering reads.
 func IsLogEnabled() bool { return GetMode() == ModeFull }
 
-// IsSequencingEnabled reports whether a leader lets its service append writes. That saves it a wake-up and its sockets
-// for each. It is off until the fault tests pass with it (journal/sequencing.md).
-func IsSequencingEnabled() bool { return os.Getenv("LEASEKV_SEQUENCING") == "1" }
+// IsSequencingEnabled reports whether a leader lets its service append writes (journal/sequencing.md).
+func IsSequencingEnabled() bool { return os.Getenv("LEASEKV_SEQUENCING") != "0" }
