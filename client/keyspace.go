@@ -87,7 +87,7 @@ func (c *Client) ScanKeys(ctx context.Context, pattern string) iter.Seq2[string,
 
 // scanSlots makes passes over the shards until each slot has been served by one of them for a whole scan.
 func (c *Client) scanSlots(ctx context.Context, pattern string, pages chan<- []string) error {
-	remaining, progressTime := slot.Set{{Last: slot.Count - 1}}, time.Now()
+	remaining, progressTime := slot.NewFullSet(), time.Now()
 	for {
 		l := c.layout.Load()
 		scanned := make([]slot.Set, len(l.shards))

@@ -1,10 +1,15 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -48,4 +53,39 @@ func TestClientRoutesByShardNumberInAnySlotMap(t *testing.T) {
 	keyCount, err := client.CountKeys(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 3, keyCount, "each shard reports one key, and must be counted once")
+}
+
+func TestRequestsFollowTheirSlotsWhileCallersCancel(t *testing.T) {
+	shards := startMockCluster(t, 2, 1)
+	dialed := dialMock(t, shards[0][0], Options{})
+	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, dialShard: dialed.dialShard} // Only the test changes its layout.
+	client.layout.Store(client.newLayout(dialed.layout.Load().table, &layout{}))
+	defer func() {
+		for _, shard := range client.layout.Load().listAllShards() {
+			shard.close(ErrClosed)
+		}
+		client.goroutines.Wait()
+	}()
+	for _, nodes := range shards {
+		nodes[0].setScript(scriptCommand("GET", "-TRYAGAIN\r\n"))
+	}
+	var callers sync.WaitGroup
+	for index := range 200 {
+		callers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index)*time.Millisecond)
+			defer cancel()
+			_, _, err := client.Get(ctx, fmt.Sprint("key", index))
+			assert.ErrorIs(t, err, context.DeadlineExceeded)
+		})
+	}
+	var isDone atomic.Bool
+	go func() {
+		callers.Wait()
+		isDone.Store(true)
+	}()
+	tables := []*routing.Table{buildTable(t, shards, []int{0, 1}), buildTable(t, shards, []int{1, 0}), buildTable(t, shards, []int{1})}
+	for index := 0; !isDone.Load(); index++ {
+		layoutObserver{client}.AdoptTable(tables[index%len(tables)])
+		time.Sleep(time.Millisecond)
+	}
 }

@@ -96,6 +96,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Routing stock clients during an outage](substitute-routing.md)
 - [The examples route by themselves](example-routing.md)
 - [One slot map](slot-map.md)
+- [Clients during slot moves](clients-during-moves.md)
 - [The gateway](gateway.md)
 - [Replacing a gateway](gateway-handover.md)
 - [Example clients on gateways](examples-on-gateways.md)

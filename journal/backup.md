@@ -53,3 +53,12 @@ the new epoch, and the shard stayed stopped until `recover`.
 
 Fencing the leader first would narrow the window, but leadership can move after the check. So the restore instead runs the
 recovery itself for such a shard. Every member responds and keeps its log, so nothing is lost; it costs one election timeout.
+
+## Moved slots
+
+The configuration can lag behind a move, so a restored shard that served its recorded slots gave some of them two owners. The seed now holds a slot table with all
+slots disabled. Naming those slots only in the reassignment would lose them if the command were killed in between.
+
+`recover` cannot add a table to a seed, which may be empty or older than the first move. So a node serves nothing without a table once its slot map shows a move.
+
+A reassignment ends the running plan instead of cancelling it. A cancellation retires the new shards that have no recorded slots, and one of them may just have activated some.

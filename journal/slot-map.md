@@ -13,4 +13,4 @@ The node, backups and the client each derived a shard's slots from the shard cou
 - **`CLUSTER SLOTS` states a shard's number only where it differs from the range's index,** in the metadata map of Redis 7. Today's replies are thus unchanged.
   Grouping ranges by their nodes would not give the number, which the client verifies on each connection. `CLUSTER SHARDS` is several times as large.
 - **The client keeps the router of each shard that has lost no slot.** The pending requests of the others fail, as all did before. Slot moves must instead pass them
-  to the new owner, and refresh the map at a `MOVED` that names another shard.
+  to the new owner, and refresh the map at a `MOVED` that names another shard. [They now do](clients-during-moves.md).

@@ -60,7 +60,7 @@ func (c *cursorCodec) decodeCursor(cursor uint64) (shardIndex int, nodeCursor ui
 	rest, index := c.swapPrefix(cursor^c.digest, 0)
 	switch {
 	case cursor == 0 || index >= uint64(c.shardCount):
-		return 0, 0, true
+		return 0, 0, cursor == 0
 	case rest == 0:
 		return int(index), 0, true
 	}
@@ -106,8 +106,14 @@ func (b *backend) splitScan(cursor uint64, arguments [][]byte) ([]part, mergeFun
 	arguments[1] = strconv.AppendUint(nil, nodeCursor, 10)
 	return []part{{slot.Count + shard.Number, arguments}}, func(replies []resp.Reply) []byte {
 		page, slots := routing.SplitSlotReport(replies[0], shard.Slots)
-		if !slots.ContainsAll(shard.Slots) {
+		mayHaveMoved := page.Count != replies[0].Count
+		if _, index := codec.swapPrefix(cursor, 0); index >= uint64(codec.shardCount) && !mayHaveMoved {
+			return resp.AppendError(nil, "ERR "+errInvalidCursor.Error())
+		}
+		if !slices.Equal(slots, shard.Slots) {
 			shard.RequestSlotMaps(b.requestSlotMap)
+		}
+		if !slots.ContainsAll(shard.Slots) {
 			return nil
 		}
 		nodeCursor, err := strconv.ParseUint(string(page.PopElement().Bytes), 10, cursorBits)
@@ -119,6 +125,8 @@ func (b *backend) splitScan(cursor uint64, arguments [][]byte) ([]part, mergeFun
 			next, keys = codec.digest, resp.AppendArrayHeader(nil, 0)
 			if _, _, isValid := codec.decodeCursor(cursor); isValid {
 				next = cursor
+			} else {
+				shard.RequestSlotMaps(b.requestSlotMap) // The cursor may be from a gateway with a newer map.
 			}
 		}
 		return append(resp.AppendBulk(resp.AppendArrayHeader(nil, 2), strconv.FormatUint(next, 10)), keys...)

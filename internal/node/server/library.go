@@ -62,6 +62,9 @@ func (c *connection) inferLibrary(helloSpelling []byte) {
 // inferFromReadyCheck takes an INFO. An ioredis that sends no name begins with that command in lower case, after any AUTH.
 func (c *connection) inferFromReadyCheck(arguments [][]byte) {
 	isFirst := c.requestCount == 1 || c.requestCount == 2 && c.users != nil
+	if isFirst && c.node != nil {
+		c.node.verifiesIdentity = c.node.verifiesIdentity || isIdentityQuery(arguments)
+	}
 	if isFirst && c.libraryEvidence == 0 && len(arguments) == 1 && string(arguments[0]) == "info" {
 		c.setLibrary(session.Library{RoutesMultiSeparately: true}, evidenceSpelling)
 	}

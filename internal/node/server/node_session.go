@@ -23,7 +23,8 @@ type nodeSession struct {
 	// writeOnlyCount is the number of writes before the first read.
 	writeOnlyCount int
 	hasRead        bool
-	reportsSlots   bool
+	// verifiesIdentity marks the Go client and the gateway.
+	reportsSlots, verifiesIdentity bool
 }
 
 // OpenSession implements Backend.

@@ -1,7 +1,10 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
@@ -35,9 +38,22 @@ func answerSlotReport(c *connection, output []byte, arguments [][]byte) ([]byte,
 	return answerOK(c, output, arguments)
 }
 
+func isIdentityQuery(arguments [][]byte) bool {
+	return slices.EqualFunc(arguments, routing.ListIdentityArguments(), func(actual []byte, expected string) bool { return string(actual) == expected })
+}
+
+// outdatedClientRead answers the Go client of 0.3.0, which would miss the shards that its slot map lacks.
+var outdatedClientRead = session.Command{IsKeyless: true, AppendRead: func(output []byte, _ *kv.State, _ *session.Request) []byte {
+	return resp.AppendError(output, "ERR slots have moved, so SCAN and DBSIZE need the Go client of release 0.4.0 or later")
+}}
+
 func (n *nodeSession) selectRead(command *command) *session.Command {
-	if n.reportsSlots && command.execution.IsKeyless && reportingReads[command.name] != nil {
+	switch {
+	case !command.execution.IsKeyless || reportingReads[command.name] == nil:
+	case n.reportsSlots:
 		return reportingReads[command.name]
+	case n.verifiesIdentity && n.server.replica.GetState().HasSlotTable():
+		return &outdatedClientRead
 	}
 	return &command.execution
 }

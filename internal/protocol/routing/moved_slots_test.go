@@ -1,0 +1,33 @@
+package routing
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+)
+
+// parseRuns gives each shard one node, whose port is its number plus 1.
+func parseRuns(t *testing.T, runs ...slot.Run) *Table {
+	data := resp.AppendArrayHeader(nil, len(runs))
+	for _, run := range runs {
+		data = fmt.Appendf(data, "*3\r\n:%d\r\n:%d\r\n*4\r\n+node\r\n:%d\r\n+id\r\n*4\r\n+version\r\n+%d\r\n+shard\r\n+%d\r\n", run.First, run.Last, run.Shard+1, run.Version, run.Shard)
+	}
+	reply, _, err := resp.ParseReply(data)
+	require.NoError(t, err)
+	table, err := ParseTable(reply, "")
+	require.NoError(t, err)
+	return table
+}
+
+func TestMapsOfConcurrentMovesUndoNeither(t *testing.T) {
+	low, high := slot.Range{Last: 99}, slot.Range{First: 100, Last: slot.Count - 1}
+	first := parseRuns(t, slot.Run{Range: low, Shard: 2, Version: 5}, slot.Run{Range: high, Shard: 1, Version: 1})
+	second := parseRuns(t, slot.Run{Range: low, Shard: 0, Version: 1}, slot.Run{Range: high, Shard: 3, Version: 4})
+	expected := parseRuns(t, slot.Run{Range: low, Shard: 2, Version: 5}, slot.Run{Range: high, Shard: 3, Version: 4})
+	require.Equal(t, expected.Shards, second.KeepNewerOwners(first).Shards)
+	require.Equal(t, expected.Shards, first.KeepNewerOwners(second).Shards)
+}
