@@ -50,8 +50,12 @@ func (s *State) putRequest(name *requestName, r *request, expiry raft.LogTime) {
 	if f := &s.feed; f.isActive() && (r.outcome == outcomeApproved || !defect.FeedOmitsDeclines) {
 		f.recorder.recordRequest(&f.context, name, r, expiry)
 	}
+	s.changedIDCount++
 	s.requests.addRequest(r, expiry)
 }
+
+// GetChangedIDCount returns the number of request IDs that commands have stored or updated since the last BeginSnapshot.
+func (s *State) GetChangedIDCount() int64 { return s.changedIDCount }
 
 // putHold creates or overwrites an open hold.
 func (s *State) putHold(hold *storedPayment) { s.changePayment(EffectPutHold, hold) }
@@ -71,6 +75,7 @@ func (s *State) changePayment(kind EffectKind, stored *storedPayment) {
 	if f := &s.feed; f.isActive() {
 		f.recorder.recordPayment(&f.context, kind, stored, s.encoding)
 	}
+	s.changedIDCount++
 	s.storePayment(kind, &stored.requestName, stored.expiry, s.encoding)
 }
 

@@ -44,7 +44,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 			table.snapshot.ranges[class].end = array.cellCount
 		}
 	}
-	s.copiedSize = 0
+	s.copiedSize, s.changedIDCount = 0, 0
 	snapshot.requests.pinQueues()
 	return snapshot
 }

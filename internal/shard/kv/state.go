@@ -46,6 +46,7 @@ type State struct {
 	feedParser     frameParser
 	maxIndexGrowth int64
 	copiedSize     int
+	changedIDCount int64
 	observer       TransactionObserver
 
 	// These are reused by each ApplyCommand.

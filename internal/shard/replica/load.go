@@ -97,3 +97,9 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 		}
 	}
 }
+
+// recordConfirmed tells the store how far the next loadState may apply the log.
+func (r *Replica) recordConfirmed() {
+	applied, _ := r.core.GetUnappliedRange()
+	r.options.Store.RecordConfirmed(raft.Position{Index: applied, Term: r.core.GetEntry(applied).Term})
+}

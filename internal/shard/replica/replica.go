@@ -267,6 +267,7 @@ func (r *Replica) Process() time.Duration {
 	if r.isLoaded {
 		// This precedes the messages that acknowledge the commit.
 		r.options.Store.RecordCommit(r.core.GetAcknowledgedCommit())
+		r.recordConfirmed()
 	}
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])

@@ -18,6 +18,11 @@ const (
 	minSnapshotInterval    = time.Second
 	frequentSnapshotFactor = 12
 
+	// A command with a request ID takes about 50 bytes of log, but as long to replay as requestWeight bytes of a
+	// snapshot take to load. Fewer than minRequestCount of them make no snapshot due (journal/restart-time.md).
+	requestWeight   = 256
+	minRequestCount = 1 << 18
+
 	// A snapshot that nothing waits for writes snapshotPaceFactor bytes for each byte of log, and
 	// minSnapshotRate bytes a second besides. So it takes a bounded share of a disk that many nodes
 	// use, and the log grows by a bounded fraction meanwhile (journal/snapshot-pacing.md).
@@ -115,9 +120,10 @@ func (r *Replica) getLogSize() int64 {
 	return r.options.Store.GetLogSize() + r.snapshots.carriedLogSize
 }
 
-// getReplaySize returns the size of the stored log, plus the weight of the values that its commands copy.
+// getReplaySize returns the size of the stored log, or the weight of its requests if that is more, plus the weight of the values that its commands copy.
 func (r *Replica) getReplaySize() int64 {
-	return r.getLogSize() + int64(kv.ComputeCopyCost(r.state.GetCopiedSize()))
+	weight := min(requestWeight, r.options.Store.GetSnapshotSize()/minRequestCount)
+	return max(r.getLogSize(), weight*r.state.GetChangedIDCount()) + int64(kv.ComputeCopyCost(r.state.GetCopiedSize()))
 }
 
 // computeThreshold returns the size of the log at which a snapshot of dataSize bytes is due. The factor has less

@@ -17,6 +17,14 @@ func (s *Store) RecordCommit(position raft.Position) {
 	}
 }
 
+// RecordConfirmed raises the raft.Write.Commit of the checkpoint of the consumed records to position. The records of a
+// follower carry no confirmed index, so a restart would otherwise leave all their entries to the event loop.
+func (s *Store) RecordConfirmed(position raft.Position) {
+	if g := &s.grants; g.segment != nil && len(g.consumed) > 0 && position.Term == g.terms.Term {
+		g.commit = max(g.commit, min(position.Index, g.lastIndex))
+	}
+}
+
 func (r bootRecord) getCommit() raft.Position {
 	return raft.Position{Index: raft.Index(binary.LittleEndian.Uint64(r[commitIndexOffset:])), Term: raft.Term(binary.LittleEndian.Uint64(r[commitTermOffset:]))}
 }
