@@ -33,6 +33,12 @@ func setDrifts(drifts ...float64) func(*nodeStatus) {
 	}
 }
 
+func setMemoryPercent(percent int64) func(*nodeStatus) {
+	return func(status *nodeStatus) {
+		status.Replica.MemoryBytes, status.Counters = percent<<20, map[string]uint64{"memory_limit_bytes": 100 << 20}
+	}
+}
+
 func formatProblems(problems Problems) string {
 	var names []string
 	for _, problem := range problems {
@@ -54,6 +60,9 @@ func TestLeaderStatusYieldsProblemsOfTheNodeAtFault(t *testing.T) {
 		"followers that drift apart":   {setDrifts(0.008, -0.008), "clock_drift:2 clock_drift:3", true},
 		"old drift of a dead follower": {func(s *nodeStatus) { s.Replica.Peers[0] = raft.PeerStatus{ID: 2, ClockDrift: 1} }, "unresponsive:2", true},
 		"no caught-up majority":        {func(s *nodeStatus) { s.Replica.Peers = []raft.PeerStatus{{ID: 2}} }, "unresponsive:2 no_commit_quorum:1", false},
+		"memory below the warning":     {setMemoryPercent(69), "", true},
+		"memory near the limit":        {setMemoryPercent(70), "memory_near_limit:1", true},
+		"memory at the limit":          {setMemoryPercent(100), "memory_limit:1", false},
 		"follower without memory":      {func(s *nodeStatus) { s.Conditions.IsMemberOutOfMemory = true }, "", false},
 		"no memory in earlier release": {func(s *nodeStatus) { s.Replica.MachineMemory.IsRefusingWrites = true }, "memory_low:1", false},
 	} {

@@ -12,6 +12,9 @@ import (
 // slowThreshold applies to a disk operation, a round trip and the mean lag of an event loop.
 const slowThreshold = 100 * time.Millisecond
 
+// memoryWarningPercent leaves space for the doubling of an index, which adds up to a quarter to a shard.
+const memoryWarningPercent = 70
+
 // CanRead reports whether the node answers the reads of any client, as a leader or in place of one.
 // status is nil for a node that does not respond. A release without conditions is judged by its lease.
 func CanRead(status *adminapi.NodeStatus) bool {
@@ -47,10 +50,15 @@ func ListProblems(status *adminapi.NodeStatus) Problems {
 
 func isLeader(status *adminapi.NodeStatus) bool { return status.Replica.Role == raft.RoleLeader }
 
-func isAtMemoryLimit(status *adminapi.NodeStatus) bool {
-	limit, found := status.Counters["memory_limit_bytes"]
-	return found && uint64(status.Replica.MemoryBytes) >= limit
+// computeMemoryPercent returns the used part of memory_limit_mib, or 0 if the node does not report its limit.
+func computeMemoryPercent(status *adminapi.NodeStatus) uint64 {
+	if limit := status.Counters["memory_limit_bytes"]; limit > 0 {
+		return 100 * uint64(status.Replica.MemoryBytes) / limit
+	}
+	return 0
 }
+
+func isAtMemoryLimit(status *adminapi.NodeStatus) bool { return computeMemoryPercent(status) >= 100 }
 
 func listOwnProblems(status *adminapi.NodeStatus) (problems Problems) {
 	problems.addRoleProblem(status)
@@ -62,6 +70,9 @@ func listOwnProblems(status *adminapi.NodeStatus) (problems Problems) {
 		}
 		if isAtMemoryLimit(status) {
 			problems.AddProblem(MemoryLimit, id, "leader %d refuses writes that add data, because the shard is at memory_limit_mib")
+		}
+		if percent := computeMemoryPercent(status); percent >= memoryWarningPercent {
+			problems.AddProblem(MemoryNearLimit, id, "the shard of leader %d uses %d%% of memory_limit_mib (see docs/sizing.md)", percent)
 		}
 	}
 	return problems

@@ -44,6 +44,7 @@ const (
 	SlowResponses   Kind = "slow_responses"
 	NoCommitQuorum  Kind = "no_commit_quorum"
 	MemoryLimit     Kind = "memory_limit"
+	MemoryNearLimit Kind = "memory_near_limit"
 
 	ConfigurationDown Kind = "configuration_down"
 	ConfigurationNode Kind = "configuration_node"
@@ -103,7 +104,8 @@ var definitions = []definition{
 	{NoLeader, ClassShard, true, nil},
 	{NoLease, ClassShard, true, nil},
 	{NoCommitQuorum, ClassShard, false, nil},
-	{MemoryLimit, ClassShard, false, nil},
+	{MemoryLimit, ClassShard, false, []Kind{MemoryNearLimit}},
+	{MemoryNearLimit, ClassShard, false, nil},
 	{ConfigurationDown, ClassShard, false, nil},
 	{ConfigurationNode, ClassDegraded, false, nil},
 }

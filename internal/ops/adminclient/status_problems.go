@@ -91,8 +91,8 @@ func (s ShardStatus) findMachine(id raft.NodeID) string {
 	return ""
 }
 
-// omittedKinds either repeat what explainMissingLease says, or stay after the shard has recovered.
-var omittedKinds = []health.Kind{health.NoLeader, health.NoLease, health.Conflict, health.RecoveryIgnored, health.WritesReplaced}
+// omittedKinds repeat what explainMissingLease says, stay after the shard has recovered, or affect no request yet.
+var omittedKinds = []health.Kind{health.NoLeader, health.NoLease, health.Conflict, health.RecoveryIgnored, health.WritesReplaced, health.MemoryNearLimit}
 
 // DescribeProblems says why the shard is not serving and lists its problems, except those that only cost time.
 // It returns an empty string for a healthy shard.
