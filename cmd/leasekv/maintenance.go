@@ -20,6 +20,8 @@ type operatorFlags struct {
 	clusterFlags
 	parallelism int
 	timeout     time.Duration
+	// roundCount, unless 0, raises the default of parallelism so that all shards change in that many rounds.
+	roundCount int
 }
 
 func (f *operatorFlags) registerOperatorFlags(command *cobra.Command) {
@@ -37,6 +39,9 @@ func (f *operatorFlags) runOperator(command *cobra.Command, operate func(context
 	}
 	ctx, cancel := applyTimeout(command.Context(), f.timeout)
 	defer cancel()
+	if f.roundCount > 0 && !command.Flags().Changed("parallel") {
+		f.parallelism = max(f.parallelism, cluster.ShardCount/f.roundCount)
+	}
 	var saveErr error
 	client := adminclient.NewClient(cluster)
 	operator, err := member.NewOperator(ctx, client, member.Options{
@@ -95,9 +100,13 @@ func printMachineRow(table *tabwriter.Writer, cluster *topology.Cluster, status 
 		countNodes(func(node topology.Node) bool { return cluster.GetPreferredLeader(node.Shard) == node.ID }), state)
 }
 
+// drainRoundCount keeps the cost of a drain linear in the shard count, because each round writes the whole
+// configuration document and sends leader hints to every node (journal/configuration-group.md).
+const drainRoundCount = 4
+
 func newDrainCommand() *cobra.Command {
 	var (
-		f      operatorFlags
+		f      = operatorFlags{roundCount: drainRoundCount}
 		isUndo bool
 	)
 	command := &cobra.Command{
@@ -117,6 +126,7 @@ drained across restarts. With --undo, wait until its nodes have caught up, and g
 		},
 	}
 	f.registerOperatorFlags(command)
+	command.Flag("parallel").DefValue = fmt.Sprintf("1/%d of the shards, at least %d", drainRoundCount, member.DefaultParallelism)
 	command.Flags().BoolVar(&isUndo, "undo", false, "end the drain")
 	return command
 }
@@ -133,7 +143,8 @@ func newRestartCommand() *cobra.Command {
 supervisor has started it again and it has caught up. The new process reads the installed binary
 and the cluster file anew.
 
-Repeating an unfinished command within 24 hours skips the nodes that it has restarted, unless their
+Once the first machine can stop, the restart is a plan, which continues without this command.
+Repeating a cancelled restart within 24 hours skips the nodes that it has restarted, unless their
 binary or cluster file has changed since.`,
 		RunE: func(command *cobra.Command, names []string) error {
 			if isAll == (len(names) > 0) {
@@ -143,7 +154,7 @@ binary or cluster file has changed since.`,
 				if cluster := operator.GetCluster(); isAll {
 					names = slices.DeleteFunc(cluster.GetMachineNames(), func(name string) bool { return len(cluster.GetMachineNodes(name)) == 0 })
 				}
-				return operator.RestartMachines(ctx, names)
+				return operator.PlanRestart(ctx, names)
 			})
 		},
 	}

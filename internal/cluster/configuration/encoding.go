@@ -96,6 +96,8 @@ var changeFields = wire.TaggedFields[Change]{
 	wire.NewUintField(4, math.MaxUint64, func(c *Change) *uint64 { return &c.MinRevision }),
 }
 
+var textFields = wire.TaggedFields[string]{wire.NewStringField(1, func(text *string) *string { return text })}
+
 var planFields = wire.TaggedFields[Plan]{
 	wire.NewUintField(1, math.MaxUint64, func(p *Plan) *uint64 { return &p.ID }),
 	wire.NewStringField(2, func(p *Plan) *PlanKind { return &p.Kind }),
@@ -110,13 +112,15 @@ var planFields = wire.TaggedFields[Plan]{
 	wire.NewStringField(11, func(p *Plan) *string { return &p.Error }),
 	wire.NewUintField(12, math.MaxInt, func(p *Plan) *int { return &p.DoneCount }),
 	wire.NewUintField(13, math.MaxInt, func(p *Plan) *int { return &p.StepCount }),
-	wire.NewRepeatedField(14, func(p *Plan) *[]string { return &p.Log }, wire.TaggedFields[string]{wire.NewStringField(1, func(line *string) *string { return line })}),
+	wire.NewRepeatedField(14, func(p *Plan) *[]string { return &p.Log }, textFields),
 	wire.NewUintField(15, math.MaxInt, func(p *Plan) *int { return &p.LineCount }),
 	wire.NewUintField(16, math.MaxUint16, func(p *Plan) *int { return &p.BasePort }),
 	wire.NewRepeatedField(30, func(p *Plan) *[]Move { return &p.Moves }, moveFields),
 	wire.NewUintField(31, slot.Count, func(p *Plan) *int { return &p.ShardCount }),
 	wire.NewUintField(32, slot.Count, func(p *Plan) *int { return &p.PreviousShardCount }),
 	wire.NewUintField(33, math.MaxInt64, func(p *Plan) *time.Duration { return &p.RetirementDelay }),
+	wire.NewRepeatedField(41, func(p *Plan) *[]string { return &p.Machines }, textFields),
+	wire.NewUintField(42, math.MaxInt32, func(p *Plan) *int { return &p.FinishedMachineCount }),
 }
 
 var documentFields = wire.TaggedFields[Document]{

@@ -23,6 +23,8 @@ const (
 	KindAttributes PlanKind = "attributes"
 	// KindSettings restarts the nodes that run with other settings than the document's.
 	KindSettings PlanKind = "settings"
+	// KindRestart restarts the nodes of Plan.Machines.
+	KindRestart PlanKind = "restart"
 	// KindSlots moves slots, and adds and retires shards. At most one such plan runs.
 	KindSlots PlanKind = "slots"
 )
@@ -50,6 +52,9 @@ type Plan struct {
 	// DrainedMachine, unless empty, has IsDrained copied to its nodes.
 	DrainedMachine string
 	IsDrained      bool
+	// Machines restart in this order. The first FinishedMachineCount have done so.
+	Machines             []string
+	FinishedMachineCount int
 	// Moves holds those that are not finished.
 	Moves []Move
 	// After the moves, the shards from ShardCount on are retired if they have no slots. A cancellation keeps PreviousShardCount.

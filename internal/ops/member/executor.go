@@ -16,6 +16,7 @@ import (
 func ListExecutors() map[configuration.PlanKind]reconciler.Executor {
 	return map[configuration.PlanKind]reconciler.Executor{
 		configuration.KindMembers: ExecuteChanges, configuration.KindAttributes: ExecuteChanges, configuration.KindSettings: executeSettings,
+		configuration.KindRestart: executeRestart,
 	}
 }
 

@@ -61,40 +61,61 @@ var errNoRedundancy = errors.New("it would lose its quorum")
 // each shard to its preferred leader. A node's supervisor must start it again when it exits.
 // It resumes an unfinished call for the same machines.
 func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
-	var groups [][]topology.Node
-	nodeCount := 0
+	nodes, err := o.listRestartedNodes(names)
+	if err != nil {
+		return err
+	}
+	o.setStepCount(len(nodes))
+	for _, name := range names {
+		if err := o.restartMachine(ctx, name, newRestartMark(names)); err != nil {
+			return err
+		}
+	}
+	return o.finishRestart(ctx, nodes)
+}
+
+func newRestartMark(names []string) adminapi.RestartMark {
+	return adminapi.RestartMark{Command: fmt.Sprint(slices.Sorted(slices.Values(names)))}
+}
+
+// listRestartedNodes returns errNoRedundancy if a shard cannot do without one of them.
+func (o *Operator) listRestartedNodes(names []string) (all []topology.Node, err error) {
 	for _, name := range names {
 		nodes, err := o.GetCluster().FindMachineNodes(name)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		groups, nodeCount = append(groups, nodes), nodeCount+len(nodes)
 		for _, node := range nodes {
 			if voterCount := o.GetCluster().GetLayout(node.Shard).CountVoters(); voterCount < 3 && !node.IsLearner {
-				return fmt.Errorf("shard %d has %d voters, so %w while node %d restarts", node.Shard, voterCount, errNoRedundancy, node.ID)
+				return nil, fmt.Errorf("shard %d has %d voters, so %w while node %d restarts", node.Shard, voterCount, errNoRedundancy, node.ID)
 			}
 		}
+		all = append(all, nodes...)
 	}
-	o.setStepCount(nodeCount)
-	mark := adminapi.RestartMark{Command: fmt.Sprint(slices.Sorted(slices.Values(names)))}
-	restarted := o.findMarkedNodes(ctx, slices.Concat(groups...), mark)
-	for _, nodes := range groups {
-		if err := o.restartGroupNode(ctx, nodes[0].Machine); err != nil {
-			return err
-		}
-		if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error {
-			return o.restartNode(ctx, nodes[index], mark, restarted[nodes[index].ID])
-		}); err != nil {
-			return err
-		}
-		if err := o.waitForGateway(ctx, nodes[0].Machine); err != nil {
-			return err
-		}
+	return all, nil
+}
+
+// restartMachine skips the nodes that have mark, and gives it to the others.
+func (o *Operator) restartMachine(ctx context.Context, name string, mark adminapi.RestartMark) error {
+	nodes := o.GetCluster().GetMachineNodes(name)
+	restarted := o.findMarkedNodes(ctx, nodes, mark)
+	if err := o.restartGroupNode(ctx, name); err != nil {
+		return err
 	}
+	if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error {
+		return o.restartNode(ctx, nodes[index], mark, restarted[nodes[index].ID])
+	}); err != nil {
+		return err
+	}
+	return o.waitForGateway(ctx, name)
+}
+
+// finishRestart returns each shard to its preferred leader, and removes the marks of nodes.
+func (o *Operator) finishRestart(ctx context.Context, nodes []topology.Node) error {
 	o.waitBeforeReturns(ctx, func(leader topology.Node) bool { return leader.ID != o.GetCluster().GetPreferredLeader(leader.Shard) })
 	if err := o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership); err != nil {
 		return err
 	}
-	o.setRestartMarks(ctx, slices.Concat(groups...), adminapi.RestartMark{})
+	o.setRestartMarks(ctx, nodes, adminapi.RestartMark{})
 	return nil
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
-var errStopLost = errors.New("the stop request has not arrived")
+var (
+	errStopLost      = errors.New("the stop request has not arrived")
+	errGatewayFailed = errors.New("does not start")
+)
 
 // restartNode skips a node that another command removes meanwhile.
 func (o *Operator) restartNode(ctx context.Context, node topology.Node, mark adminapi.RestartMark, wasRestarted bool) (err error) {
@@ -55,7 +58,7 @@ func (o *Operator) waitForGateway(ctx context.Context, machineName string) error
 	case err != nil: // A firewall may admit the operator only to the admin ports.
 		o.options.OnProgress(fmt.Sprintf("cannot check the gateway of machine %s: %v", machineName, err))
 	case status != nil && status.UpdateError != "":
-		return fmt.Errorf("the new gateway of machine %s does not start: %s", machineName, status.UpdateError)
+		return fmt.Errorf("the new gateway of machine %s %w: %s", machineName, errGatewayFailed, status.UpdateError)
 	}
 	return nil
 }
