@@ -35,7 +35,7 @@ compare_system() {
 }
 
 print_usage() {
-	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | gateways | service | tls | one-shard | quorum | client | overload | saturation | authorize" \
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | resize | restart | gateways | service | tls | one-shard | quorum | client | overload | saturation | authorize" \
 		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover | availability [--events EVENT,...]" >&2
 	exit 2
 }
@@ -66,6 +66,7 @@ service)
 	measure_repeatedly "$large_flags" "$@" leasekv-quorum 400000/routed
 	;;
 recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
+resize) measure_system "$large_flags" "$@" leasekv grow shrink "grow/client: --driver client" "shrink/client: --driver client" ;;
 restart)
 	# Leaves the 90 million request IDs of an hour at peak load, the last 15 million written at ten times peak.
 	measure_system "$large_flags --warm-up 0s" "$@" leasekv "requests: --read-rate 1000 --write-rate 625000 --duration 120s" 4000000 restart restart restart

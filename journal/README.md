@@ -61,6 +61,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Hashes, and further string commands](hashes.md)
 - [Scripts](scripts.md)
 - [Slot moves](slot-moves.md)
+- [Running slot moves on processes](slot-move-hosts.md)
 - [The key table against Pebble](table-against-pebble.md)
 - [Remembering request IDs](request-ids.md)
 - [Freeing request IDs](request-id-expiry.md)

@@ -37,9 +37,10 @@ type hostedMove struct {
 	ended               chan struct{}
 
 	// These belong to the goroutine. pause lasts from the proposal of the release to the response to the activation.
-	copiedSize  int64
-	releaseTime time.Time
-	pause       time.Duration
+	isTargetKnown bool
+	copiedSize    int64
+	releaseTime   time.Time
+	pause         time.Duration
 }
 
 func (h *Host) newMove(plan mover.Plan) (m *hostedMove, err error) {
@@ -49,7 +50,7 @@ func (h *Host) newMove(plan mover.Plan) (m *hostedMove, err error) {
 	client := h.newClient(view, h.self.Machine)
 	source, target := slotlink.New(h.ctx, client, h.self.Shard, h.listNodes), slotlink.New(h.ctx, client, plan.TargetShard, h.listNodes)
 	source.MaxReportAge, target.MaxReportAge = reportInterval, reportInterval
-	m.client, m.target = client, target
+	m.client, m.target, m.isTargetKnown = client, target, plan.TargetShard < view.ShardCount
 	var detector congestionDetector
 	m.mover, err = mover.New(mover.Options{
 		Plan: plan, Source: localSource{meteredShard{source, m}}, Target: meteredShard{target, m},
@@ -79,6 +80,9 @@ func (m *hostedMove) runToEnd() {
 			m.mover.Cancel(errors.New("the node that began the copy has failed"))
 		}
 		outcome, delay, err := m.mover.AdvanceMove(clock.Instant(time.Since(startTime)))
+		if m.plan.TargetShard >= m.host.node.GetView().ShardCount && m.isTargetKnown {
+			outcome = mover.OutcomeInterrupted // The target has been retired while this node was cut off.
+		}
 		progress := adminapi.MoveProgress{Outcome: outcome, CopiedSize: m.copiedSize, Pause: m.pause}
 		if outcome == mover.OutcomeCancelled {
 			err = m.mover.GetCause()
