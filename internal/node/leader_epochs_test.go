@@ -15,13 +15,16 @@ func TestDamagedEpochRecordYieldsNoEpoch(t *testing.T) {
 	actual, err := decodeEpochRecord(data, 2)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+	actual, err = decodeEpochRecord(data, 1) // The cluster has grown from one shard.
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 
-	requireRejection := func(data []byte, shardCount int) {
-		actual, err := decodeEpochRecord(data, shardCount)
+	requireRejection := func(data []byte, minShardCount int) {
+		actual, err := decodeEpochRecord(data, minShardCount)
 		require.Error(t, err)
 		require.Zero(t, actual)
 	}
-	requireRejection(data, 1)
+	requireRejection(data, 3)
 	for index := range data {
 		damaged := slices.Clone(data)
 		damaged[index] ^= 1
