@@ -15,8 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dchest/siphash"
-
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -141,10 +139,7 @@ func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
 // hash seed. A State with another seed, as after a failover, begins again: keys then repeat.
 func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
 	const maxCount = 1000
-	// Clients in JavaScript and Lua keep the cursor in a float64, which has 53 significant bits.
-	const fingerprintBits = 53 - ScanPositionBits
-	// The swapped seed keeps the fingerprint independent of every key's hash.
-	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (64 - fingerprintBits)
+	fingerprint := s.computeScanFingerprint()
 	var start keyHash
 	if cursor>>ScanPositionBits == fingerprint {
 		start = keyHash(cursor%(1<<ScanPositionBits)) * scanGranularity
