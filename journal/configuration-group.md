@@ -48,7 +48,23 @@ The following are single runs of `leasekv local --replicas 3` and `leasekv drain
 A drain is still not linear. Decoding and applying the document is 4% of its profile, and the rest is flat: wake-ups, sends and status requests. Each new leader is still flooded to every node, but the lower rate of hints gained nothing,
 missed the limit of convergence, and was removed. `--parallel 32` gained nothing either. The first start is slower, in part because the adoption queries every node several times. Each node also still parses the whole cluster file, in about 8 ms with 320 nodes.
 
+## Restarts as plans
+
+The plan lists the machines, and counts the finished ones. The nodes' restart marks alone would not suffice: restarting the group's leader passes the plan to another reconciler,
+which would restart the group's nodes of the finished machines again, and so pass it back.
+
+The command stores the plan only once the first machine can stop. Otherwise a `restart` that timed out for lack of a quorum would stop nodes whenever that quorum returned.
+Without a leader of the group it makes the steps itself, because a restart may be the repair.
+
 ## What stays
 
-A cluster that has not been adopted must drain machines during its upgrade, and one whose nodes run under another process manager has no supervisor for the group. Both still need the gossip of all layouts, `members.json`,
-and commands that make their own steps. A wiped machine also uses that code until it has a document. So adoption switches it off, and it could not be deleted.
+Adoption removes `members.json` and ends the gossip between shards, but none of this code can be deleted while 0.3.0 is supported:
+
+| Part | Who needs it |
+|---|---|
+| Reading `members.json` | The first start after the upgrade. Cluster files were never updated, so it is the only local list of a joined machine's nodes |
+| Writing it, and commands that make their own steps | The upgrade itself, which drains each machine before any group can exist. A cluster that never runs `adopt` must also keep its `member` commands |
+| The gossip between shards | Nodes of 0.3.0, which learn layouts only through the overlay that upgraded nodes are part of. Nodes under another process manager, which have no supervisor to start the group or deliver documents |
+| The gossip within a shard | A removed node, to stop while the group is down, and an empty one, so that `init` and `restore` refuse it |
+
+Adopting automatically would remove only the second sentence of the second row. The first three rows can go in a release that requires an adopted cluster, once nodes fetch the document without a supervisor.

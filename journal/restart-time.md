@@ -106,6 +106,25 @@ The figures of `benchmarks/run.sh restart` begin at the kill. They include 3.0 t
 killed nodes, for the last 2 s only on the followers' 8 CPUs. The benchmark now prints both times. Twice that exit outlasted the 3 s for which a new
 supervisor waited for the directory lock, and the start failed. The wait is now 10 s, which is also how long a second supervisor takes to be refused.
 
+## Dense logs and the change feed
+
+With the machine service, a node writes its own log about once a second, so even a log of peak load is dense. The feed adds 32 MiB to each snapshot, and a record to each replayed debit.
+Two shards of five nodes, with 1.56 million keys and 1.4 million IDs each, restarted on three vCPUs of a busy host. Each row is one run, and the first two were profiled:
+
+| Variant | Seconds until `ready` | CPU-seconds of a node | Replay | Snapshot | Applied after the election |
+|---|---|---|---|---|---|
+| Before | 10.7 | 3.0 | 67% | 10% | 10% |
+| Both changes below | 8.1 | 2.3 | 46% | 32% | Below 4% |
+| The same, without the profiler | 6.9 | 1.9 | | | |
+
+- **A request ID counts as 256 bytes of log.** A snapshot of 118 MB is then due after about 570,000 debits instead of 3 million. The calculated price is 200 bytes of snapshot for each debit and node instead of 40:
+  25 MB/s for 64 x 5 nodes at peak, and ten times that at ten times peak. Its effect on the p99s was not isolated. Fewer than 262,144 IDs make no snapshot due, which spares small shards the fixed costs.
+- **A follower's checkpoint stores its applied index.** Its service knows no confirmed index, so the stored one stayed that of its last write outside the grant.
+  The rest of the log was applied on the event loop after the election, when a shared host has confined the followers to a quarter of its CPUs. We found that only because `applyCommitted` was in the profile.
+
+10 s for 320 nodes on 32 CPUs, less 3 s for the exit, leaves 0.7 CPU-seconds for a node. The snapshot alone took that much here, and apart from the zeroing of pages no function has 6% of the profile.
+So a still shorter log cannot reach the target. Loading only a majority first would save 40%, but the restart check then needs answers from nodes that have read only their log. That was not built.
+
 ## A clean stop can cost an election timeout
 
 After SIGTERM to `leasekv local`, the next start took 10.2 or 10.3 s in 5 of 8 runs, two of them without staggered loads, and otherwise 2.0 or 2.1 s. In the one run that we

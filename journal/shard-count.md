@@ -39,3 +39,8 @@ the leader stayed at 36 MiB (quorum reads: 71 to 73 MiB), and answered a new con
 
 With 5 ms of lag on the leader for 20 s, the unanswered reads stayed between 8.3 and 9.2 million and the leader at 35 MiB (quorum reads: 81 to 84 MiB). No read failed, and a new connection got its
 reply within 0.11 s. So the overload breaks no promise: only a sender that ignores backpressure has an unbounded queue.
+
+## Peak with the machine service
+
+In one run of 4 s, 256 shards had a read p99 of 12 ms and a write p99 of 45 ms, with a generator lag of 1.7 ms and a steal of 0.2. The servers used 19.6 of their 24 CPUs: the nodes 12.1, and the gateways 6.1.
+With 100 debits/s for each shard, nearly every debit is an entry and a wake-up of its own.
