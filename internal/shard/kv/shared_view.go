@@ -59,7 +59,7 @@ func (s *SharedValues) appendCopy(record *keyRecord) {
 	s.data = append(s.data, record.encoded...)
 	valueStart := len(s.data) - len(record.value)
 	s.Values = append(s.Values, SharedValue{IsFound: true, record: keyRecord{
-		encoded: s.data[start:], key: s.data[valueStart-len(record.key) : valueStart], value: s.data[valueStart:], descriptor: record.descriptor,
+		encoded: s.data[start:], key: s.data[valueStart-len(record.key) : valueStart], value: s.data[valueStart:], descriptor: record.descriptor, expiry: record.expiry,
 	}})
 }
 

@@ -197,3 +197,22 @@ func TestReadsOfASlotKeepTheirOrderAndSeeEarlierCommits(t *testing.T) {
 	require.Greater(t, answeredCount, len(minVersions)-1000)
 	require.Equal(t, len(minVersions)-answeredCount, len(l.queue.requests)+l.queue.waiting.keyCount)
 }
+
+func TestReadWaitsForASequencedCommitThatWritesItsSlotOrExpiresItsKey(t *testing.T) {
+	l := newTestLeader(t)
+	commit := l.commits.AddCommit(7)
+	l.published.GrantID = 7
+	for key, ttl := range map[string]time.Duration{"short": time.Second, "long": time.Minute, "written": 0} {
+		set := kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte(key)}, Values: [][]byte{[]byte("old")}, TTL: ttl}
+		require.NoError(t, l.state.ApplyCommand(kv.AppendCommand(nil, &set), new(kv.Result)))
+	}
+	l.publishKeys("", "")
+	const entryTime = raft.LogTime(2 * time.Second)
+	commit.MarkSequenced(slot.ComputeSlot([]byte("written")), 2, entryTime)
+	commit.StoreIndex(2)
+	l.requireResults("long=old", Untimed, "short", "long", "written")
+	l.state.AdvanceTime(entryTime)
+	l.applySet("written", "new")
+	l.publishKeys("", "")
+	l.requireResults("short=; written=new", Untimed)
+}
