@@ -107,6 +107,7 @@ func TestLinkDeclinesWritesThatTheNodeWouldRefuse(t *testing.T) {
 	files, leader := adminapi.GetSecurityDirectory(cluster.Topology), cluster.WaitForLeader(0)
 	testcluster.RequireSuccess(t, "user", "add", "reader", "read-only", "--data-dir", string(cluster.Directory))
 	testcluster.RequireSuccess(t, "user", "add", "writer", "admin", "--data-dir", string(cluster.Directory))
+	testcluster.RequireSuccess(t, "user", "add", "limited", "read-write", "--allow", "debit,void=card", "--data-dir", string(cluster.Directory))
 	logIn := func(c *connection, user string) *connection {
 		login, err := credentials.NewFileSource(files.GetAuthorityFile(), user, files.GetSecretFile(user))()
 		require.NoError(t, err)
@@ -116,8 +117,10 @@ func TestLinkDeclinesWritesThatTheNodeWouldRefuse(t *testing.T) {
 	}
 	node := logIn(dialServer(t, leader.GetClientAddress()), "writer")
 	reader, writer := logIn(dialMachineGateway(t, cluster, leader), "reader"), logIn(dialMachineGateway(t, cluster, leader), "writer")
-	reader.runScript("CLIENT READLINK 1 => OK")
-	writer.runScript("CLIENT READLINK 1 => OK")
+	limited := logIn(dialMachineGateway(t, cluster, leader), "limited")
+	for _, c := range []*connection{reader, writer, limited} {
+		c.runScript("CLIENT READLINK 1 => OK")
+	}
 	token := node.readCounter("read_link_token")
 	node.runScript("SET card 100 => OK")
 	openChannel := func(c *connection) {
@@ -134,6 +137,9 @@ func TestLinkDeclinesWritesThatTheNodeWouldRefuse(t *testing.T) {
 		{link: reader, command: "DEBIT card 1 id"},
 		{link: writer, command: "DEBIT card 1 id", deadline: time.Millisecond},
 		{link: writer, command: "DEBIT card 1 id", user: "a b"},
+		{link: limited, command: "CREDIT card 1 id"},
+		{link: limited, command: "DEBIT other 1 id"},
+		{link: limited, command: "VOID card payment id"},
 		{link: writer, command: "DEBIT card 0 id"},
 		{link: writer, command: "DEBIT card"},
 		{link: writer, command: "SET card 1"},
@@ -146,9 +152,14 @@ func TestLinkDeclinesWritesThatTheNodeWouldRefuse(t *testing.T) {
 	node.runScript("GET card => 100")
 
 	testcluster.WaitForValue(t, "true", func() string {
-		openChannel(writer)
-		return strconv.FormatBool(writer.sendLinkWrite(token, 0, 0, "other", "DEBIT card 1 id") == readlink.StatusAnswered)
+		openChannel(limited)
+		return strconv.FormatBool(limited.sendLinkWrite(token, 0, 0, "other", "DEBIT card 1 id") == readlink.StatusAnswered)
 	})
 	node.runScript("GET card => 99")
-	require.Contains(t, node.executeCommand("XREAD COUNT 1000 STREAMS "+strings.Trim(node.executeCommand("FEEDS"), "[]")+" 0"), "writer/other")
+	require.Contains(t, node.executeCommand("XREAD COUNT 1000 STREAMS "+strings.Trim(node.executeCommand("FEEDS"), "[]")+" 0"), "limited/other")
+
+	remote := logIn(dialMachineGateway(t, cluster, findFollower(cluster, leader)), "limited")
+	logIn(dialMachineGateway(t, cluster, leader), "writer").waitForSequencedWrites(1, func(id string) {
+		remote.runScript(fmt.Sprintf("DEBIT card 1 %[1]s => [1 98]\nVOID card %[1]s void%[1]s => [voided...", id))
+	})
 }

@@ -68,7 +68,7 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 		return fmt.Errorf("%w: request has %d bytes, the maximum request size is %d", resp.ErrLimit, len(r.data), resp.MaxRequestSize)
 	}
 	if r.filterReply, r.isScript = source.FilterReply, source.IsScript(); source.IsDeduplicated() {
-		r.class, r.isSequenceable = routing.DeduplicatedWrite, readlink.IsWriteCommand(source.GetName())
+		r.class, r.isSequenceable = routing.DeduplicatedWrite, readlink.IsWriteCommand(source.Arguments[0])
 	} else if source.IsWrite() {
 		r.class = routing.PlainWrite
 	} else {

@@ -50,7 +50,7 @@ func (c *connection) mayReadFeed() bool {
 
 // allowsFrame reports whether the connection's rules allow a request of its read link.
 func (c *connection) allowsFrame(request *readlink.Request) bool {
-	if request.Operation == readlink.OperationProbe {
+	if request.Operation == readlink.OperationProbe || request.Operation == readlink.OperationWrite { // allowsLinkWrite checks the second.
 		return true
 	}
 	var parser resp.RequestParser

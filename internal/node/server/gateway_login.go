@@ -22,7 +22,7 @@ func (c *connection) findRole(attempt login) role {
 	if c.server.certificates.CheckPeer(c.socket.GetVerifiedChains(), "") != nil {
 		return roleConnect
 	}
-	if c.node == nil { // Gateways send each other only reads.
+	if c.node == nil { // Gateways send each other writes only on links (allowsLinkWrite).
 		return roleRead
 	}
 	return roleWrite

@@ -25,14 +25,16 @@ func (w *LinkWrite) ParseWrite(client Client, write *readlink.Write) bool {
 		return false
 	}
 	c := client.(*connection)
-	if w.arguments, w.User = arguments, c.login.user; len(write.User) > 0 {
+	switch w.arguments, w.User = arguments, ""; {
+	case len(write.User) > 0:
 		if w.User = c.qualifyUser(string(write.User)); security.CheckUserName(string(write.User)) != nil {
 			return false
 		}
+	case c.login != gatewayLogin:
+		w.User = c.login.user
 	}
 	command, err := resolveCommand(findCommand(arguments[0]), arguments)
-	if err != nil || !readlink.IsWriteCommand(command.name) || !c.hasRole(command.role) ||
-		c.rules != nil && c.server.ruleChecker.checkRules(c.rules, command, arguments) != nil {
+	if err != nil || !readlink.IsWriteCommand(command.name) || !c.allowsLinkWrite(command, arguments) {
 		return false
 	}
 	w.Command = kv.Command{Keys: w.Keys, Values: w.Values[:0], KeyOptions: w.KeyOptions[:0], Retention: unknownRetention}
@@ -40,6 +42,12 @@ func (w *LinkWrite) ParseWrite(client Client, write *readlink.Write) bool {
 		w.Slot, err = findSlot(w.Keys)
 	}
 	return err == nil && command.parseWrite(&w.Command, arguments) == nil && w.Validate() == nil
+}
+
+// allowsLinkWrite reports whether a node would run command for c without restriction. Only it can apply rules to the keys of a payment.
+func (c *connection) allowsLinkWrite(command *command, arguments [][]byte) bool {
+	return (c.hasRole(command.role) || c.login == gatewayLogin) &&
+		(c.rules == nil || !command.usesPaymentKeys && c.server.ruleChecker.checkRules(c.rules, command, arguments) == nil)
 }
 
 // AllowsSequencing implements that method of replica.SequencingHost.

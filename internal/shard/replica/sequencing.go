@@ -16,6 +16,8 @@ const (
 	scriptPermitDelay = time.Second
 	// maxPermitRoundTrip lets a write commit well before its sender also gives it to the node.
 	maxPermitRoundTrip = 10 * time.Millisecond
+	// roundTripWindow is the time for which one such round trip counts. Busy followers answer later than their services.
+	roundTripWindow = 5 * time.Second
 )
 
 // SequencingHost lets the machine service append writes for a leader (docs/internals/sequencing.md).
@@ -31,6 +33,8 @@ type sequencing struct {
 	// isScripting is true from a step of a script, at scriptTime, until its effects are in the log and scriptPermitDelay has passed.
 	isScripting bool
 	scriptTime  clock.Instant
+	// shortRoundTripTime is the last at which the round trip was at most maxPermitRoundTrip.
+	shortRoundTripTime clock.Instant
 	// results collects the outcomes of this Process. index is that of the entry being applied.
 	results, reply []byte
 	index          raft.Index
@@ -40,6 +44,9 @@ type sequencing struct {
 func (r *Replica) updatePermit() {
 	s, host := &r.sequencing, r.options.Sequencing
 	s.isScripting = s.isScripting && (r.writes.openCount > 0 || r.now.Sub(s.scriptTime).Abs() < scriptPermitDelay)
+	if r.writes.admission.roundTrip <= maxPermitRoundTrip {
+		s.shortRoundTripTime = r.now
+	}
 	var terms raft.PermitTerms
 	if host != nil && r.options.SharedReads != nil && r.core.IsAcceptingWrites() && r.isStateIntact() && !s.isScripting && r.isShardSteady() && host.AllowsSequencing() {
 		terms = raft.PermitTerms{
@@ -50,8 +57,8 @@ func (r *Replica) updatePermit() {
 }
 
 func (r *Replica) isShardSteady() bool {
-	admission := &r.writes.admission
-	return !admission.isStalled && admission.roundTrip <= maxPermitRoundTrip && r.isWindowOpen(r.now) && !r.state.IsMovingSlots(r.core.GetTerm().GetEpoch()) &&
+	return !r.writes.admission.isStalled && r.isWindowOpen(r.now) && r.now.Sub(r.sequencing.shortRoundTripTime) < roundTripWindow &&
+		!r.state.IsMovingSlots(r.core.GetTerm().GetEpoch()) &&
 		!r.isAwaitingFeed() && (!r.canAnnotate() || r.state.HasFeedSettings(r.options.FeedCapacity, r.computeEpochKey()))
 }
 
