@@ -38,8 +38,7 @@ func (c *Client) waitForSlotMap(ctx context.Context, progressTime time.Time) err
 	return nil
 }
 
-// CountKeys returns the number of keys (DBSIZE). The shards are read at different times. It fails with a *ServerError
-// while a shard holds a second copy of slots that are moving.
+// CountKeys returns the number of keys (DBSIZE). The shards are read at different times. Each slot counts once, also while it moves.
 func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
 	for startTime := time.Now(); err == nil; err = c.waitForSlotMap(ctx, startTime) {
 		l := c.layout.Load()

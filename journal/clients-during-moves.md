@@ -24,8 +24,15 @@ The Go client scans again only the slots that it has missed. A gateway has only 
 The digest is instead XORed into the node's fingerprint, which has 24 bits with 64 shards. The price: a gateway that has not seen the cursor cannot tell a failover from a move, and begins the whole scan again after either.
 At first, two gateways with different maps restarted each other's scans until the older map was refreshed. A cursor that does not match now fetches the map.
 
-An exact `DBSIZE` during a move was not built. Keys expire in groups without being visited, so each group would need a count for the moving slots, and the source a pass to fill it. The command fails until the copy is purged.
-The error is `ERR`, because after `TRYAGAIN` a router backs off with all reads of the shard.
+At first, `DBSIZE` failed from the copy until the end of the purge. Keys expire in groups without being visited, so a count for each slot does not suffice.
+
+| Option | Verdict |
+|---|---|
+| A count for each slot in each expiry group | Not built. Every write would compute a slot, also without a move |
+| A pass for each `DBSIZE` | Not built. It stops the event loop in proportion to the shard |
+| **A counter with its own expiry groups, only for moving or unserved slots** | A background pass fills it from `Begin`, so that it is complete at `Release`. A target needs no pass. It takes 16 to 32 bytes for each distinct expiry time of those keys, which no limit counts |
+
+If the pass is incomplete, as after a reassignment, `DBSIZE` continues it for 65,536 cells and then answers `TRYAGAIN`, after which a router backs off with all reads of the shard.
 
 ## Result
 

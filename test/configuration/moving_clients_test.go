@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -73,6 +74,25 @@ func (c *cluster) startCounters(store redis.UniversalClient, prefix string, pipe
 	}
 }
 
+// startKeyCounts waits until the cluster has expected keys, and then requires that count from a gateway and the Go client in a loop.
+func (c *cluster) startKeyCounts(expected int) (finish func()) {
+	store, gateway := c.dialClient(), c.dialGateway("m1")
+	testcluster.WaitForValue(c.t, fmt.Sprint(expected), func() string { return fmt.Sprint(gateway.DBSize(c.t.Context()).Val()) })
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var runner sync.WaitGroup
+	runner.Go(func() {
+		for ; ctx.Err() == nil && !c.t.Failed(); time.Sleep(5 * time.Millisecond) {
+			assert.Equal(c.t, fmt.Sprint(expected, nil), fmt.Sprint(store.CountKeys(context.Background())), "Go client")
+			assert.Equal(c.t, fmt.Sprint(expected, nil), fmt.Sprint(gateway.DBSize(context.Background()).Result()), "gateway")
+		}
+	})
+	c.t.Cleanup(runner.Wait)
+	return func() {
+		cancel()
+		runner.Wait()
+	}
+}
+
 func TestClientsFollowAResizeWithoutAFailedRequest(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	c.writeCards(7)
@@ -83,6 +103,8 @@ func TestClientsFollowAResizeWithoutAFailedRequest(t *testing.T) {
 	options := bench.NewDefaultOptions()
 	options.Addresses, options.ReadRate, options.WriteRate, options.KeyCount = c.listSeeds(), 1000, 300, 500
 	finishers := []func(){benchtest.StartLoad(ctx, t, options), c.startCounters(gateway, "gateway:", 4), c.startCounters(stock, "stock:", 1)}
+	const expected = cardCount + 500 + 2*16
+	finishers = append(finishers, c.startKeyCounts(expected))
 
 	c.requireSuccess("shard", "resize", "4")
 	for index := range 20 { // Only the shards know the script, not this gateway.
@@ -95,7 +117,6 @@ func TestClientsFollowAResizeWithoutAFailedRequest(t *testing.T) {
 		finish()
 	}
 
-	const expected = cardCount + 500 + 2*16
 	keyCount, err := store.CountKeys(ctx) // This client has been idle.
 	require.NoError(t, err)
 	assert.EqualValues(t, expected, keyCount)

@@ -86,8 +86,9 @@ func readType(output []byte, state *kv.State, r *session.Request) []byte {
 }
 
 func readKeyCount(output []byte, state *kv.State, _ *session.Request) []byte {
-	if state.HasUnservedRecords() { // After TRYAGAIN, a router would delay the other reads of the shard.
-		return resp.AppendError(output, "ERR the key count is unknown while this shard holds slots that it does not serve: repeat DBSIZE after the slot move")
+	keyCount, isKnown := state.CountServedKeys()
+	if !isKnown {
+		return resp.AppendError(output, "TRYAGAIN this node is still counting the keys of the slots that its shard no longer serves")
 	}
-	return resp.AppendInteger(output, int64(state.CountKeys()))
+	return resp.AppendInteger(output, int64(keyCount))
 }

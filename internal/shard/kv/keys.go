@@ -30,6 +30,8 @@ type keyTable struct {
 	isSweeping  bool
 	sweepCursor reference
 
+	// slotCounters is empty unless slots are moving or await a purge or a reassignment.
+	slotCounters []*slotKeyCounter
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
 	scratch  []byte
@@ -91,8 +93,10 @@ func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 // putRecord stores a record. lookup is the result of find for key. contents may alias the old record.
 func (t *keyTable) putRecord(lookup *keyLookup, key []byte, contents *keyContents) {
 	t.scratch = appendKeyRecord(t.scratch[:0], key, contents)
+	valueStart := len(t.scratch) - len(contents.value)
 	record := keyRecord{
-		value: t.scratch[len(t.scratch)-len(contents.value):], expiry: contents.expiry, encoded: t.scratch, descriptor: contents.computeDescriptor(),
+		key: t.scratch[valueStart-len(key) : valueStart], value: t.scratch[valueStart:],
+		expiry: contents.expiry, encoded: t.scratch, descriptor: contents.computeDescriptor(),
 	}
 	class := record.findCellClass()
 	cell := lookup.cell
@@ -135,6 +139,11 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 		if cursor := t.schedule.refillCursor.value; lookup.cell < cursor && cursor <= last {
 			t.refillWithRecord(&moved)
 		}
+		for _, counter := range t.slotCounters {
+			if lookup.cell < counter.cursor && counter.cursor <= last {
+				counter.countRecord(&moved, t.now.value, 1)
+			}
+		}
 		if t.deadlines != nil && moved.expiry != noExpiry {
 			t.deadlines.addRecord(lookup.cell, moved.expiry)
 		}
@@ -158,6 +167,11 @@ func summarizeRecord(record *keyRecord) totals {
 }
 
 func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals) {
+	for _, counter := range t.slotCounters {
+		if cell < counter.cursor {
+			counter.countRecord(record, t.now.value, change.count)
+		}
+	}
 	if record.descriptor != 0 {
 		t.descriptorCount += change.count
 	}
@@ -183,6 +197,9 @@ func (t *keyTable) advanceTime(now raft.LogTime) {
 		t.refillSchedule(math.MaxInt)
 	}
 	t.now.setValue(now)
+	for _, counter := range t.slotCounters {
+		counter.subtractExpired(now)
+	}
 	t.markExpired(t.schedule.removeExpired(now))
 	// Only a step of log time over half of the groups leaves no time for a refill in the background.
 	if now > t.schedule.horizon.value {

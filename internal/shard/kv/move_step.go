@@ -143,7 +143,7 @@ func (s *State) executeMoveStep(command *Command) Result {
 		return Result{Kind: ResultNil}
 	}
 	s.keys.lockReaders()
-	defer s.slots.sealTable()
+	defer s.sealSlotTable()
 	if !s.applyMoveStep(step) {
 		return Result{Kind: ResultNil}
 	}

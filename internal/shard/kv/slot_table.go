@@ -32,7 +32,7 @@ func newSlotBitmap(slots slot.Set) (bitmap slotBitmap) {
 // tables. A State has none before StepAdopt, and then executes the commands of any slot.
 type slotTable struct {
 	SlotStatus
-	// sealTable derives these from SlotStatus.
+	// sealSlotTable derives these from SlotStatus.
 	hash, servedChecksum  uint64
 	served, servedMirror  slotBitmap
 	needsPurge, isCorrupt bool
@@ -47,15 +47,17 @@ func newSlotTable(epoch raft.Epoch) *slotTable {
 	return &slotTable{SlotStatus: SlotStatus{Epoch: epoch, Runs: []SlotRun{{Range: slot.Range{Last: slot.Count - 1}}}}}
 }
 
-// verifyTable must precede each change of SlotStatus, and sealTable must follow it.
+// verifyTable must precede each change of SlotStatus, and sealSlotTable must follow it.
 func (t *slotTable) verifyTable() {
 	t.isCorrupt = t.isCorrupt || t.hash != xxhash.Sum64(t.appendStatus(nil))
 }
 
-func (t *slotTable) sealTable() {
+func (s *State) sealSlotTable() {
+	t := s.slots
 	t.hash, t.served = xxhash.Sum64(t.appendStatus(nil)), newSlotBitmap(t.ListSlots(SlotServed))
 	t.needsPurge = slices.ContainsFunc(t.Runs, func(run SlotRun) bool { return run.State == SlotPurging })
 	t.servedMirror, t.servedChecksum = t.served, t.served.computeChecksum()
+	s.updateSlotCounters()
 }
 
 func (t *slotTable) servesSlot(number int) bool {
@@ -108,7 +110,7 @@ func (s *State) restoreSlots(encoded []byte) error {
 	status, err := decodeSlotStatus(encoded)
 	if err == nil {
 		s.slots = &slotTable{SlotStatus: status, needsDeadlinePass: status.Move.Phase == PhaseExporting}
-		s.slots.sealTable()
+		s.sealSlotTable()
 	}
 	return err
 }
@@ -122,14 +124,14 @@ func (s *State) beginSlotEpoch(epoch raft.Epoch) {
 	if t.abortMove(); defect.Move != defect.EpochKeepsOwnership {
 		t.setSlots(t.ListSlots(SlotServed), SlotDisabled, 0)
 	}
-	t.sealTable()
+	s.sealSlotTable()
 }
 
 // DisableRestoredSlots gives a State that AddRecord has filled a slot table, in which slots await StepAssign and rank last.
 func (s *State) DisableRestoredSlots(slots slot.Set) {
 	s.slots = newSlotTable(0)
 	s.slots.setSlots(slots, SlotDisabled, 0)
-	s.slots.sealTable()
+	s.sealSlotTable()
 }
 
 // HasSlotTable reports whether s decides itself which slots it serves.
@@ -179,7 +181,7 @@ func (s *State) servesCommand(command *Command) bool {
 
 // HasUnservedRecords reports whether CountKeys and the other counts may include slots that s does not serve.
 func (s *State) HasUnservedRecords() bool {
-	return s.slots != nil && slices.ContainsFunc(s.slots.Runs, func(run SlotRun) bool { return run.State > SlotServed })
+	return s.slots != nil && len(s.slots.listUnservedSlots()) > 0
 }
 
 // computeRevisionDigest adds the version of the slot to keyTable.computeDigest, so that no revision outlasts a change of the owner.
