@@ -21,3 +21,5 @@ The [state machine](slot-moves.md) could move slots, but no process drove it, no
 - Nodes got no document while slots moved, to spare their CPUs. But commands take the document from nodes, so `status` showed a serving shard as starting. That change is now delivered.
 - A move could fill its target up to `memory_limit_mib`, where the target refuses its own debits. It now stops at 90%.
 - A review found that a `recover` between an activation and its record leaves the only copy on a shard without recorded slots, which a cancellation would have retired. Retirement now reads the shard's table.
+- An independent test found a healthy shard suspended after 2, 4, 3 and 5 shards. The hints of added shards have other indexes than their numbers, so that those of 0.3.0 stay valid.
+  The greeting on a new connection still sent the number, so shard 2 received the higher epoch of shard 4. The table now encodes that hint too.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/node/hints"
 	"github.com/bellhaven-pay/leasekv/internal/node/transport"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -13,7 +12,7 @@ import (
 func (n *network) announceOrigin(peer raft.NodeID) {
 	if n.node.replica.GetRoute().Term > 0 {
 		receiver, _ := n.node.members.view.Load().FindNode(peer)
-		n.sendGossip(peer, transport.ChannelHints, hints.EncodeHint(receiver.Shard, n.gossip.GetTable().GetHint(receiver.Shard)))
+		n.sendGossip(peer, transport.ChannelHints, n.gossip.GetTable().EncodeHint(receiver.Shard))
 	}
 }
 

@@ -24,3 +24,17 @@ func TestHintsOfAddedShardsReplaceNoOthers(t *testing.T) {
 	}
 	require.Zero(t, receiver.GetTable().GetHint(shardCount))
 }
+
+func TestSingleEncodedHintReachesOnlyItsShard(t *testing.T) {
+	const initialShardCount, shardCount = 2, 9
+	for shard := range shardCount {
+		sender, receiver := NewGossip(Options{ShardCount: initialShardCount}), NewGossip(Options{ShardCount: initialShardCount})
+		sender.PublishLeader(shard, 5, 7)
+		payload := sender.GetTable().EncodeHint(shard)
+		require.NoError(t, receiver.ReceiveMessage(1, payload))
+		require.Equal(t, sender.GetTable(), receiver.GetTable())
+		decoded, err := DecodeHints(payload, initialShardCount)
+		require.NoError(t, err)
+		require.Equal(t, map[int]Hint{shard: {Leader: 5, Version: 7}}, decoded)
+	}
+}

@@ -59,24 +59,27 @@ func decodeMessage(payload []byte, hintCount int, target *message) error {
 }
 
 // DecodeHints returns the hints in the payload of a Gossip, by shard.
-func DecodeHints(payload []byte, shardCount int) (map[int]Hint, error) {
+func DecodeHints(payload []byte, initialShardCount int) (map[int]Hint, error) {
 	var decoded message
 	if err := decodeMessage(payload, maxHintCount, &decoded); err != nil {
 		return nil, err
 	}
 	hints := map[int]Hint{}
 	for _, item := range decoded.entries {
-		if item.index < shardCount {
+		if item.index < initialShardCount {
 			hints[item.index] = item.hint
+		} else if item.index >= 2*initialShardCount && item.index%2 == 0 {
+			hints[item.index/2] = item.hint
 		}
 	}
 	return hints, nil
 }
 
-// EncodeHint returns a payload with hint for shard, or without entries if hint names no leader.
-func EncodeHint(shard int, hint Hint) []byte {
+// EncodeHint returns a payload with the hint of shard, or without entries if there is none.
+func (t *Table) EncodeHint(shard int) []byte {
+	hint := t.GetHint(shard)
 	if hint.Leader == raft.None {
 		return appendMessage(nil, &message{})
 	}
-	return appendMessage(nil, &message{entries: []entry{{shard, hint}}})
+	return appendMessage(nil, &message{entries: []entry{{t.getHintIndex(shard), hint}}})
 }
