@@ -48,6 +48,9 @@ The following are single runs of `leasekv local --replicas 3` and `leasekv drain
 A drain is still not linear. Decoding and applying the document is 4% of its profile, and the rest is flat: wake-ups, sends and status requests. Each new leader is still flooded to every node, but the lower rate of hints gained nothing,
 missed the limit of convergence, and was removed. `--parallel 32` gained nothing either. The first start is slower, in part because the adoption queries every node several times. Each node also still parses the whole cluster file, in about 8 ms with 320 nodes.
 
+A drain now changes a quarter of the shards at a time instead of eight. We expected fewer floods of hints, and that was wrong: at 256 shards, single runs sent 545,000 and 537,000 messages, against 19,000 at 64 shards.
+The time fell only from 9.0 to 7.5 s. Before the change, the followers' 8 CPUs were about 80% busy during a drain, with a flat profile. The hints are the term that grows fastest, so fewer links for each flood are the next thing to try.
+
 ## Restarts as plans
 
 The plan lists the machines, and counts the finished ones. The nodes' restart marks alone would not suffice: restarting the group's leader passes the plan to another reconciler,

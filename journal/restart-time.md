@@ -122,6 +122,9 @@ Two shards of five nodes, with 1.56 million keys and 1.4 million IDs each, resta
 - **A follower's checkpoint stores its applied index.** Its service knows no confirmed index, so the stored one stayed that of its last write outside the grant.
   The rest of the log was applied on the event loop after the election, when a shared host has confined the followers to a quarter of its CPUs. We found that only because `applyCommitted` was in the profile.
 
+On an otherwise idle machine, 16 such shards restarted on 8 vCPUs in 14.6, 15.4 and 14.9 s from the kill. That has the CPU share of the whole cluster, but four times its disk share, and no CPU placement.
+Their IDs were written at 500,000 debits/s, with a write p99 of 12 s; whether the further snapshots contribute to that is not known. A run of all 64 shards exceeded its timeout of 250 s without a result.
+
 10 s for 320 nodes on 32 CPUs, less 3 s for the exit, leaves 0.7 CPU-seconds for a node. The snapshot alone took that much here, and apart from the zeroing of pages no function has 6% of the profile.
 So a still shorter log cannot reach the target. Loading only a majority first would save 40%, but the restart check then needs answers from nodes that have read only their log. That was not built.
 

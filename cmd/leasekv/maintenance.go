@@ -100,8 +100,8 @@ func printMachineRow(table *tabwriter.Writer, cluster *topology.Cluster, status 
 		countNodes(func(node topology.Node) bool { return cluster.GetPreferredLeader(node.Shard) == node.ID }), state)
 }
 
-// drainRoundCount keeps the cost of a drain linear in the shard count, because each round writes the whole
-// configuration document and sends leader hints to every node (journal/configuration-group.md).
+// drainRoundCount bounds the sequential steps of a drain, each of which writes the whole
+// configuration document (journal/configuration-group.md).
 const drainRoundCount = 4
 
 func newDrainCommand() *cobra.Command {
