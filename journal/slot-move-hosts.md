@@ -23,3 +23,17 @@ The [state machine](slot-moves.md) could move slots, but no process drove it, no
 - A review found that a `recover` between an activation and its record leaves the only copy on a shard without recorded slots, which a cancellation would have retired. Retirement now reads the shard's table.
 - An independent test found a healthy shard suspended after 2, 4, 3 and 5 shards. The hints of added shards have other indexes than their numbers, so that those of 0.3.0 stay valid.
   The greeting on a new connection still sent the number, so shard 2 received the higher epoch of shard 4. The table now encodes that hint too.
+
+## Pacing does not hold the read p99
+
+Growing from 64 to 80 shards at peak, with 100 million keys and 400 nodes on 32 vCPUs, gave a read p99 of 44 ms instead of 2. The p99 of single seconds was:
+
+| Phase | Read p99, ms |
+|---|---|
+| Start of 80 processes, and a new document for all nodes (2 s) | 170-180 |
+| Wait for the new shards' first election (9 s) | 2.7-3.6 |
+| Further documents, and the first 16 snapshots (2 s) | 130-180 |
+| Moves and purges (75 s) | 8-100, mostly 10-45 |
+
+No profile was taken. The pacer limits only the chunks: it slows neither snapshots, purges and documents, nor the start of further moves.
+It also sees only the time inside a leader, and not the queue before a gateway that lacks a CPU.
