@@ -20,7 +20,7 @@ import (
 )
 
 // slotMovesVariable set to 1 enables the commands that move slots, with which a cluster grows online. It is off
-// because clients, backups and archives do not follow moves yet. Turn it on only in tests (journal/slot-moves.md).
+// because archives and feed consumers may not follow moves. Turn it on only in tests (journal/slot-moves.md).
 const slotMovesVariable = "LEASEKV_SLOT_MOVES"
 
 type shardFlags struct {
