@@ -54,3 +54,6 @@ The import used 166 s of CPU. A wrong guess was that collecting a small heap cau
 
 On four shared vCPUs, the importer spent 114 s of CPU on 10 million rows with limits: 31% to parse the file three times, and 22% to submit commands. Each of those ran on one goroutine, and a batch waited for the one before it.
 Six batches now overlap, and keys that begin with a hash tag skip the patterns for spreadsheets. Together that took 2 million rows from 28 to 17 s, on three vCPUs with eight nodes (one run each).
+
+One import of 100 million rows into 64 x 5 nodes on 32 vCPUs was stopped, unfinished, 380 s after the start of the cluster, so it misses the target of 5 minutes or nearly so. That run printed no phases.
+A profile on two CPUs was flat: about 6 µs a row in the importer, and 3 µs on each replica. Each batch waits for its slowest shard, so a large cluster now overlaps up to 32 batches. That gain is unmeasured.

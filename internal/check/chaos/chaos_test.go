@@ -136,6 +136,10 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 			options := newTestOptions(t)
 			options.Executable, options.Environment = executable, []string{"LEASEKV_DEFECT=" + defect}
 			options.UsesGateways = defect == "transaction-reads-late"
+			if defect == "lease-from-ack" {
+				// With sequencing, the leader usually releases before a successor serves, which hides the overlong lease.
+				options.Environment = append(options.Environment, "LEASEKV_SEQUENCING=0")
+			}
 			checkStatus(t, runAndCheck(t, test.scenario, options), history.Violated, test.expected)
 		})
 	}
