@@ -1,0 +1,38 @@
+package gateway
+
+// Checking the routers of 64 shards takes longer than two ticks, so a paced worker spreads that over checkIterationCount iterations.
+const checkIterationCount = 32
+
+// beginTimeoutChecks runs every routing.MonitorInterval.
+func (w *worker) beginTimeoutChecks() {
+	b := w.backend
+	b.readClock()
+	w.checkShards(w.uncheckedShardCount)
+	w.uncheckedShardCount = len(b.shards)
+	b.checkRetiredRouters()
+	b.repeatFanOuts()
+	b.verifyLocalTables()
+	b.scheduleAwaitingSessions()
+}
+
+// continueTimeoutChecks runs in each iteration.
+func (w *worker) continueTimeoutChecks() {
+	if w.pacer.isOn {
+		w.checkShards(len(w.backend.shards)/checkIterationCount + 1)
+	} else {
+		w.checkShards(w.uncheckedShardCount)
+	}
+}
+
+func (w *worker) checkShards(maxCount int) {
+	b := w.backend
+	w.uncheckedShardCount = min(w.uncheckedShardCount, len(b.shards))
+	for range min(maxCount, w.uncheckedShardCount) {
+		w.uncheckedShardCount--
+		for _, router := range b.shards[w.uncheckedShardCount].listRouters() {
+			if router.CheckTimeouts(); router.NeedsSlotMap() {
+				b.tracker.RequestRefresh() // The shard may have new members.
+			}
+		}
+	}
+}
