@@ -10,8 +10,7 @@ The groups run in the order given:
   restart      restart of one machine and of all
   backup-load  latency at peak load without a backup, and with one backup after another
   backup       backup and backup verify
-  import       import of a CSV file of --rows further keys with limits
-  export       export of all keys
+  import       import of a CSV file of --rows further keys with limits, and export
   observe      chaos observe for 2 s, with the check of its history
   faults       local on the loaded directory, now with --enable-faults; every fault; node
   recover      recover, after three machines have lost their data
@@ -23,7 +22,6 @@ The groups run in the order given:
 import argparse
 import contextlib
 import os
-import re
 import shutil
 import signal
 import ssl
@@ -37,21 +35,10 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import (
-    CURRENT_PROGRAM,
-    READY_TIMEOUT_SECONDS,
-    REPLICA_COUNT,
-    Cluster,
-    compute_cores,
-    format_cpus,
-    open_cluster,
-    read_usage,
-)
-from measure import list_nodes, run_load
+from cluster import READY_TIMEOUT_SECONDS, REPLICA_COUNT, Cluster, compute_cores, format_cpus, read_usage
+from measure import PROGRAM_DIRECTORY, list_nodes, run_load
 
 IDLE_SECONDS = 5
-# The interval of the progress lines of import.
-PROGRESS_SECONDS = 2
 MACHINES = [f"m{number}" for number in range(1, REPLICA_COUNT + 1)]
 
 
@@ -90,8 +77,8 @@ class Experiment:
         print(f"{name}: {times}", flush=True)
         return output
 
-    def time_operation(self, name: str, arguments: str = "") -> str:
-        return self.time_program(name, f"{arguments} --data-dir {self.cluster.data_directory}")
+    def time_operation(self, name: str, arguments: str = "") -> None:
+        self.time_program(name, f"{arguments} --data-dir {self.cluster.data_directory}")
 
     def try_operation(self, arguments: str) -> bool:
         """Returns whether the exit status was 0."""
@@ -185,15 +172,9 @@ def measure_import(experiment: Experiment) -> None:
     with (experiment.cluster.work_directory / "limits.csv").open("w") as file:
         print("card,limit,available", file=file, flush=True)
         subprocess.run(["awk", f'BEGIN {{ for (i = 0; i < {experiment.row_count}; i++) print "{{" i "}}card,500000," i % 500000 }}'], stdout=file, check=True)
-    output = experiment.time_operation("import", f"limits.csv --value-column available --limit-column limit --expect-count {experiment.row_count}")
-    phases = (f"{phase} {PROGRESS_SECONDS * len(re.findall(f'^{phase}', output, re.MULTILINE))} s" for phase in ("checked", "wrote", "compared"))
-    print(f"import/phases: {', '.join(phases)}", flush=True)
-    (experiment.cluster.work_directory / "limits.csv").unlink()
-
-
-def measure_export(experiment: Experiment) -> None:
+    experiment.time_operation("import", f"limits.csv --value-column available --limit-column limit --expect-count {experiment.row_count}")
     experiment.time_operation("export", "--output exported.csv")
-    for path in experiment.cluster.work_directory.glob("exported*.csv"):
+    for path in experiment.cluster.work_directory.glob("*.csv"):
         path.unlink()
 
 
@@ -310,7 +291,6 @@ GROUPS: dict[str, Callable[[Experiment], None]] = {
     "backup-load": measure_backup_under_load,
     "backup": measure_backup,
     "import": measure_import,
-    "export": measure_export,
     "observe": measure_observe,
     "faults": measure_faults,
     "recover": measure_recover,
@@ -330,16 +310,21 @@ def main() -> None:
     parser.add_argument("--load-seconds", type=int, default=10, help="duration of each load of backup-load")
     parser.add_argument("--backup-cpus", default=format_cpus(0.75, 1), help="CPUs of the backups of backup-load; default: the followers'")
     parser.add_argument("--base-port", type=int, default=7000)
-    parser.add_argument("--server", default=CURRENT_PROGRAM, help="the leasekv program to time")
+    parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="the leasekv program to time")
     arguments = parser.parse_args()
     if unknown_groups := set(arguments.groups) - set(GROUPS):
         parser.error(f"unknown groups: {sorted(unknown_groups)}")
-    with open_cluster("leasekv-tls" if arguments.tls else "leasekv", arguments.shards, arguments.base_port, arguments.server) as cluster:
+    with tempfile.TemporaryDirectory(prefix="leasekv-cli-") as directory:
+        system = "leasekv-tls" if arguments.tls else "leasekv"
+        cluster = Cluster(system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
         experiment = Experiment(cluster, arguments.keys, arguments.rows, arguments.load_seconds, arguments.backup_cpus)
-        print(f"local: {cluster.start_servers():.2f}", flush=True)
-        experiment.load_keys()
-        for group in arguments.groups:
-            GROUPS[group](experiment)
+        try:
+            print(f"local: {cluster.start_servers():.2f}", flush=True)
+            experiment.load_keys()
+            for group in arguments.groups:
+                GROUPS[group](experiment)
+        finally:
+            cluster.stop_servers()
 
 
 if __name__ == "__main__":

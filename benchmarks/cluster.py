@@ -6,7 +6,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import tempfile
 import threading
 import time
 import tomllib
@@ -22,9 +21,6 @@ SYSTEMS = ("leasekv", "leasekv-quorum", "leasekv-tls", "valkey-everysec", "valke
 REPLICA_COUNT = 5
 READY_TIMEOUT_SECONDS = 300
 SAMPLE_INTERVAL_SECONDS = 0.5
-PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
-CURRENT_PROGRAM = str(PROGRAM_DIRECTORY / "leasekv")
-ALLOWED_CPUS = sorted(os.sched_getaffinity(0))
 
 
 @dataclass
@@ -32,6 +28,7 @@ class Cluster:
     system: str
     shard_count: int
     base_port: int
+    program_directory: Path
     work_directory: Path
     # The leasekv that runs the nodes, which may be older than the bench.
     server_program: str
@@ -44,21 +41,18 @@ class Cluster:
         return self.work_directory / "data"
 
     @property
-    def server_cpus(self) -> list[int]:
-        return ALLOWED_CPUS[-self.server_cpu_count :] if self.server_cpu_count else select_cpus(0.25, 1)
-
-    @property
-    def has_gateways(self) -> bool:
-        return self.system.startswith("leasekv") and len(self.gateway_ports) > 0
+    def server_cpus(self) -> range:
+        cpu_count = os.cpu_count() or 1
+        return range(cpu_count - self.server_cpu_count if self.server_cpu_count else cpu_count // 4, cpu_count)
 
     def get_program(self, name: str) -> str:
-        return str(PROGRAM_DIRECTORY / name)
+        return str(self.program_directory / name)
 
     def get_shape_flags(self) -> list[str]:
         return f"--shards {self.shard_count} --replicas {REPLICA_COUNT} --base-port {self.base_port}".split()
 
     def get_server_command(self) -> list[str]:
-        taskset = ["taskset", "-c", ",".join(map(str, self.server_cpus))]
+        taskset = ["taskset", "-c", f"{self.server_cpus[0]}-{self.server_cpus[-1]}"]
         local = [*(taskset if self.server_cpu_count else []), self.server_program, "local"]
         peers = [*taskset, self.get_program("peers")]
         return {
@@ -111,12 +105,12 @@ class Cluster:
 
     def get_status(self) -> dict[str, Any]:
         command = [self.server_program, "status", "--json", "--data-dir", str(self.data_directory)]
-        return dict(json.loads(subprocess.run(command, capture_output=True, check=False).stdout))
+        return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
 
     def get_node_status(self, shard: int, replica: int) -> dict[str, Any]:
         """Queries one node's admin port, which costs far less than get_status."""
         with urllib.request.urlopen(f"http://127.0.0.1:{self.admin_ports[shard * REPLICA_COUNT + replica]}/v1/status") as response:
-            return dict(json.load(response))
+            return json.load(response)
 
     @cached_property
     def admin_ports(self) -> list[int]:
@@ -125,8 +119,8 @@ class Cluster:
 
     @cached_property
     def gateway_ports(self) -> range:
-        first_port = tomllib.loads((self.data_directory / "cluster.toml").read_text()).get("gateway_port")
-        return range(first_port, first_port + REPLICA_COUNT) if first_port else range(0)
+        first_port = tomllib.loads((self.data_directory / "cluster.toml").read_text())["gateway_port"]
+        return range(first_port, first_port + REPLICA_COUNT)
 
     def sum_gateway_counter(self, name: str) -> int:
         total = 0
@@ -149,36 +143,21 @@ class Cluster:
             self.process.send_signal(signal.SIGCONT)
 
 
-@contextmanager
-def open_cluster(system: str, shard_count: int, base_port: int, server_program: str = CURRENT_PROGRAM, server_cpu_count: int = 0) -> Iterator[Cluster]:
-    """Yields a cluster that is not started yet. On exit, stops its servers and deletes its directory."""
-    with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
-        cluster = Cluster(system, shard_count, base_port, Path(directory), server_program, server_cpu_count)
-        try:
-            yield cluster
-        finally:
-            cluster.stop_servers()
-
-
-def select_cpus(start_fraction: float, end_fraction: float) -> list[int]:
-    """Returns at least one of ALLOWED_CPUS."""
-    first = int(len(ALLOWED_CPUS) * start_fraction)
-    return ALLOWED_CPUS[first : max(first + 1, int(len(ALLOWED_CPUS) * end_fraction))]
-
-
 def format_cpus(start_fraction: float, end_fraction: float) -> str:
-    return ",".join(map(str, select_cpus(start_fraction, end_fraction)))
+    cpu_count = os.cpu_count() or 1
+    first = int(cpu_count * start_fraction)
+    return f"{first}-{max(first, int(cpu_count * end_fraction) - 1)}"
 
 
 @contextmanager
 def use_follower_cpus() -> Iterator[None]:
     """Keeps this thread and its new children off the CPUs of the generator and the leaders."""
-    previous_cpus = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, select_cpus(0.75, 1))
+    allowed = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, allowed[len(allowed) * 3 // 4 :])
     try:
         yield
     finally:
-        os.sched_setaffinity(0, previous_cpus)
+        os.sched_setaffinity(0, allowed)
 
 
 def read_process_file(path: Path) -> str:
@@ -229,7 +208,7 @@ def compute_process_cores(first: Usage, last: Usage, process_ids: list[int]) -> 
     return sum(last.process_seconds.get(key, 0) - first.process_seconds.get(key, 0) for key in process_ids) / (last.wall_time - first.wall_time)
 
 
-def compute_busy_cores(first: Usage, last: Usage, cpus: list[int]) -> float:
+def compute_busy_cores(first: Usage, last: Usage, cpus: range) -> float:
     """Includes everything that ran on cpus, such as interrupts and kernel threads."""
     return len(cpus) - sum(last.unused_seconds[cpu] - first.unused_seconds[cpu] for cpu in cpus) / (last.wall_time - first.wall_time)
 

@@ -1,10 +1,20 @@
-"""Measures clusters with many shards, more machines or large shards, for results.py."""
+#!/usr/bin/env python3
+"""Measures a cluster with many shards, more machines or large shards, and prints one line for each step.
 
+  drain  times the start, runs the peak load, and then drains a machine
+  grow   runs the peak load before, during and after the growth from 5 to 15 machines
+  large  fills each shard with 7.8 million keys, 3.1 million holds and 6.7 million request IDs. It then sends
+         a 64th of the peak load to each, also while holds expire, a machine returns empty, and the IDs expire
+"""
+
+import argparse
 import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 from cluster import REPLICA_COUNT, Cluster, use_follower_cpus
-from measure import check_line, print_steps, run_load
+from measure import PROGRAM_DIRECTORY, list_nodes, run_load, run_step
 
 GROWN_MACHINE_COUNT = 15
 KEYS_PER_SHARD, HOLDS_PER_SHARD, IDS_PER_SHARD = 7_800_000, 3_100_000, 6_700_000
@@ -20,26 +30,39 @@ def time_command(cluster: Cluster, *arguments: str) -> float:
     return time.monotonic() - start_time
 
 
+def print_steps(cluster: Cluster, flags: list[str], *steps: str) -> None:
+    for step in steps:
+        print_result(run_step(cluster, step, flags, []))
+
+
+def print_result(line: str) -> None:
+    print(line, flush=True)
+    if "VIOLATIONS" in line or "INCOMPLETE" in line:
+        raise SystemExit(1)
+
+
 def measure_drain(cluster: Cluster, flags: list[str]) -> None:
-    print_steps(cluster, flags, f"peak/{cluster.shard_count}-shards")
-    print(f"drain/{cluster.shard_count}-shards: {time_command(cluster, 'drain', 'm2'):.1f} s", flush=True)
+    def count_hint_messages() -> int:
+        return sum(node["counters"]["hint_sent_messages"] for node in list_nodes(cluster))
+
+    print_steps(cluster, flags, "400000")
+    previous_count, seconds = count_hint_messages(), time_command(cluster, "drain", "m2")
+    print(f"drain: {seconds:.1f} s, {count_hint_messages() - previous_count} hint messages", flush=True)
 
 
 def measure_growth(cluster: Cluster, flags: list[str]) -> None:
-    """Runs the load during and after the growth from 5 to 15 machines."""
-
     def grow_cluster() -> None:
         machines = [f"m{number}=127.0.0.1" for number in range(REPLICA_COUNT + 1, GROWN_MACHINE_COUNT + 1)]
         with use_follower_cpus():
             print(f"member grow: {time_command(cluster, 'member', 'grow', *machines):.1f} s", flush=True)
 
-    print(check_line("growing: " + run_load(cluster, [*flags, "--warm-up", "0s", "--duration=0"], grow_cluster)[1]), flush=True)
+    print_steps(cluster, flags, "400000/before")
+    print_result("400000/during: " + run_load(cluster, [*flags, "--warm-up", "0s", "--duration", "15s"], grow_cluster)[1])
     # The node of the first port may have moved.
-    print_steps(cluster, [*flags, "--address", cluster.get_status()["shards"][0]["members"][0]["address"]], "grown")
+    print_steps(cluster, [*flags, "--address", cluster.get_status()["shards"][0]["members"][0]["address"]], "400000/after")
 
 
 def measure_large_shards(cluster: Cluster, flags: list[str]) -> None:
-    """Fills each shard, and sends it a 64th of the peak load, also while holds expire, a machine returns empty, and the IDs expire."""
     count = cluster.shard_count
     flags = [*flags, *f"--keys {count * KEYS_PER_SHARD} --read-rate {count * READ_RATE} --write-rate {count * WRITE_RATE}".split()]
     fill = "--warm-up 0s --zipf 0 --hot-keys 0 --read-rate 100"
@@ -50,3 +73,27 @@ def measure_large_shards(cluster: Cluster, flags: list[str]) -> None:
     print_steps(cluster, flags, "peak: --duration 10s", "wipe: --duration 25s", "memory", "holds-expire: --workload expire --warm-up 10s --duration 10s")
     time.sleep(max(0, expiry_time - time.monotonic()))
     print_steps(cluster, flags, "ids-expire: --duration 15s", "memory")
+
+
+def main() -> None:
+    experiments = {"drain": measure_drain, "grow": measure_growth, "large": measure_large_shards}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("experiment", choices=experiments)
+    parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
+    parser.add_argument("--shards", type=int, required=True)
+    parser.add_argument("--base-port", type=int, default=7000)
+    parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
+    arguments = parser.parse_args()
+    if arguments.shards < 2:
+        parser.error(f"--shards is {arguments.shards}, and must be at least 2")
+    with tempfile.TemporaryDirectory(prefix="leasekv-growth-") as directory:
+        cluster = Cluster("leasekv", arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
+        try:
+            print(f"{cluster.shard_count} shards: ready in {cluster.start_servers(f'--request-id-retention={RETENTION_SECONDS}s'):.1f} s", flush=True)
+            experiments[arguments.experiment](cluster, f"--keys 2000000 --warm-up 1s --duration 4s {arguments.flags}".split())
+        finally:
+            cluster.stop_servers()
+
+
+if __name__ == "__main__":
+    main()

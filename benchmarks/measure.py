@@ -32,10 +32,10 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from cluster import (
-    CURRENT_PROGRAM,
     REPLICA_COUNT,
     SYSTEMS,
     Cluster,
@@ -45,11 +45,11 @@ from cluster import (
     compute_process_cores,
     compute_stolen_cores,
     format_cpus,
-    open_cluster,
     read_usage,
     use_follower_cpus,
 )
 
+PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 IDLE_SECONDS = 5
 WIPE_DELAY_SECONDS = 4
 RESIZE_DELAY_SECONDS = 2
@@ -116,11 +116,6 @@ def summarize_load(cluster: Cluster, result: Result, sampler: UsageSampler) -> s
         parts.append(f"rss {max(sample.max_resident_bytes for sample in samples) >> 20}M")
     if len(samples) > 1:
         parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
-    if "expiry_duration_ns" in result:
-        worst_p99 = max(point["reads"]["p99_ns"] for point in result["series"] if point["start_ns"] >= result["options"]["warm_up_ns"])
-        parts.append(f"worst second {format_milliseconds(worst_p99)} expired in {result['expiry_duration_ns'] / 1e9:.0f} s")
-    if "feed" in result:
-        parts.append(f"feed {format_milliseconds(result['feed']['lag']['p99_ns'])}")
     if (refusals := result["write_refusals"])["count"]:
         parts.append(f"{refusals['count']} refusals {format_milliseconds(refusals['p50_ns'], refusals['p99_ns'])}")
     if result["failures"]:
@@ -138,20 +133,15 @@ def list_nodes(cluster: Cluster, machine: str | None = None) -> list[Result]:
 
 
 def sum_over_shards(cluster: Cluster, name: str) -> int:
-    return sum_status_field(cluster.get_status(), name)
-
-
-def sum_status_field(status: Result, name: str) -> int:
-    """Sums each shard's highest value of a field, so that a shard without a leader counts too."""
-    shards = status["shards"]
+    """Sums each shard's highest value of a status field, so that a shard without a leader counts too."""
+    shards = cluster.get_status()["shards"]
     return sum(max(member["status"]["replica"][name] for member in shard["members"] if "status" in member) for shard in shards)
 
 
 def measure_load(cluster: Cluster, flags: list[str]) -> str:
-    if not cluster.has_gateways:
+    if not cluster.system.startswith("leasekv"):
         return run_load(cluster, flags)[1]
-    status = cluster.get_status()
-    previous_term_sum, previous_id_count = sum_status_field(status, "term"), sum_status_field(status, "request_id_count")
+    previous_term_sum, previous_id_count = sum_over_shards(cluster, "term"), sum_over_shards(cluster, "request_id_count")
     previous_sequenced_count = cluster.sum_gateway_counter("sequenced_writes")
     result, summary = run_load(cluster, flags)
     if sequenced_count := cluster.sum_gateway_counter("sequenced_writes") - previous_sequenced_count:
@@ -343,22 +333,6 @@ def run_step(cluster: Cluster, step: str, common_flags: list[str], override_flag
     return f"{label}: {special_steps.get(name, measure_load)(cluster, flags + override_flags)}"
 
 
-def is_line_correct(line: str) -> bool:
-    return "VIOLATIONS" not in line and "INCOMPLETE" not in line
-
-
-def check_line(line: str) -> str:
-    if not is_line_correct(line):
-        raise RuntimeError(line)
-    return line
-
-
-def print_steps(cluster: Cluster, flags: list[str], *steps: str, prefix: str = "") -> None:
-    """Raises an error after a wrong answer or an incomplete load."""
-    for step in steps:
-        print(check_line(prefix + run_step(cluster, step, flags, [])), flush=True)
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("system", choices=SYSTEMS)
@@ -368,16 +342,20 @@ def main() -> int:
     parser.add_argument("--rounds", type=int, default=1, help="number of passes over the steps")
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--base-port", type=int, default=7000)
-    parser.add_argument("--server", default=CURRENT_PROGRAM, help="leasekv program of the nodes")
+    parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
     parser.add_argument("--server-cpus", type=int, default=0, help="confine all servers to this many CPUs")
     arguments = parser.parse_args()
     is_correct = True
-    with open_cluster(arguments.system, arguments.shards, arguments.base_port, arguments.server, arguments.server_cpus) as cluster:
-        print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
-        for step in arguments.steps * arguments.rounds:
-            line = run_step(cluster, step, arguments.flags.split(), arguments.override.split())
-            is_correct = is_correct and is_line_correct(line)
-            print(line, flush=True)
+    with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
+        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server, arguments.server_cpus)
+        try:
+            print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
+            for step in arguments.steps * arguments.rounds:
+                line = run_step(cluster, step, arguments.flags.split(), arguments.override.split())
+                is_correct = is_correct and "VIOLATIONS" not in line and "INCOMPLETE" not in line
+                print(line, flush=True)
+        finally:
+            cluster.stop_servers()
     return 0 if is_correct else 1
 
 

@@ -19,8 +19,8 @@ type commandSyntax struct {
 // describeCommand accepts at least two arguments. It leaves their validation to the server.
 func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 	switch string(arguments[0]) {
-	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL", "OUTCOME", "BALANCE", "HOLDS", "GETRANGE", "GETBIT", "BITCOUNT",
-		"EXPIRETIME", "PEXPIRETIME", "HGET", "HMGET", "HEXISTS", "HSTRLEN", "HLEN", "HGETALL", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD":
+	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL", "OUTCOME", "BALANCE", "HOLDS", "GETRANGE", "GETBIT", "EXPIRETIME", "PEXPIRETIME",
+		"HGET", "HMGET", "HEXISTS", "HSTRLEN", "HLEN", "HGETALL", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD":
 		return commandSyntax{class: routing.Read, keyIndex: 1}, nil
 	case "DEBIT", "CREDIT", "VOID", "SETLIMIT":
 		return commandSyntax{class: routing.DeduplicatedWrite, keyIndex: 1, requestIDIndex: 3}, nil

@@ -16,7 +16,4 @@ The first build matched Valkey 9.1 at a node and a gateway, in RESP2 and RESP3, 
 | An operation's `validate` ran before the check of the number of values, so `Values[0]` could panic on a malformed command | Reading `Command.Validate` | The counts are checked first |
 | `isAllowedAtMemoryLimit`, the file of `redisCommandSamples` and the command that compares with Valkey were missing | The examples | Added |
 
-## A second trial: `BITCOUNT`
-
-A model that was new to the code added it from the page and the files that it links. It matched Valkey at the first run, at a node and at a gateway.
-The page had not said what a `read` function must do: that its arguments omit the name, that it sets `ExtraCost`, and when `readsOnlyValues` is safe. Nor did it say that the comparison is skipped without Valkey. It now does.
+The corrected page has not had a second trial.

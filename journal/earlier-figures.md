@@ -47,35 +47,3 @@ with 10,000 connections at peak (2.11 against 1.28). That [came from the host](w
 | 200,000 reads/s and 200,000 debits/s | 0.63 (0.69) | 2.03 (2.11) |
 | Peak, and 50,000 further writes at once every 2 s | 0.60 (0.66) | 4.10 (4.16) |
 | 4 KiB values, 400,000 reads/s and 5,000 writes/s | 0.83 (0.86), **worse than Valkey** | 0.57 (0.59) |
-
-## The page at d79a699c
-
-It mixed four builds, and was replaced by the runs of `benchmarks/results.py`. `git show d79a699c:docs/results.md` has all of it. These figures still explain decisions.
-
-The machine service before [sequencing](sequencing.md), with 10 million keys for 5 s, or for the last three rows 2 million keys and 4 s. Steal was at most 0.2.
-
-| Load | Read p99 | Write p50 | Write p99 | Cores | Lag | Target: read p99, write p99, cores |
-|---|---|---|---|---|---|---|
-| Peak, routed | 1.28 (1.41) | 2.4 | 7.6 (8.7) | 13.2 | 0.25 | 1, 5, 8 |
-| Peak, plain clients at any gateway | 3.7 (4.4) | 3.7 | 17 (19) | 14.5 | 0.24 | 1.5, 5, 9 |
-| Peak, cluster clients at the nodes | 1.33 (1.33) | 2.5 | 17 (20) | 18.1 | 0.46 | 1.5, 8 |
-| Ten times peak, routed | 7.3 (16) | 7.1 | 27 (35) | 19.2 | 0.48 | 2, 20 |
-| 400,000 reads/s and 200,000 debits/s, routed | 1.73 (1.90) | 4.5 | 11 (11) | 16.0 | 0.25 | 2, 10 |
-| Peak, plain clients with TLS | 4.2 (4.9) | 4.2 | 9.0 (9.2) | 14.9 | 0.24 | 1.5, 5, 9 |
-| Peak with quorum reads, routed | 2.8 (3.3) | 2.6 | 5.8 (6.1) | 13.2 | 0.23 | 2 |
-| Peak, routed, with all servers on 8 CPUs | 23 (29) | 6.4 | 51 (60) | 7.7 | 0.20 | 2, 10 |
-
-### A busy host
-
-With a steal of 12 to 19 and a lag of 4 to 16 ms, three runs at peak had a read p99 of 15 (35) ms routed and 115 (2,916) ms plain; without any service, 16 (33) and 1,327 (1,753) ms.
-
-### Machine failures in 0.2.0
-
-The timing was the default, and the load that of the Go client at peak. The runs were stopped before their final read-back, so they have no verdict on the answers.
-Outside the trials, each run counted 21 to 81 failed reads, including those in flight when it was stopped.
-
-| Event | Trials | Failed reads | Longest read gap | Read p99 of the minute | Read p99 before | Failed debits |
-|---|---|---|---|---|---|---|
-| `machine-killed` | 8 | 0 (0) | 111 (155) | 2.98 (3.36) | 2.24 (3.36) | 42,684 (48,582) |
-| `machine-paused` | 9 | 0 (0) | 39 (55) | 2.46 (2.94) | 1.97 (2.11) | 40,035 (47,849) |
-| `machine-cut` | 9 | 0 (0) | 46 (65) | 2.37 (2.59) | 1.74 (1.89) | 41,197 (47,150) |

@@ -57,9 +57,3 @@ Six batches now overlap, and keys that begin with a hash tag skip the patterns f
 
 One import of 100 million rows into 64 x 5 nodes on 32 vCPUs was stopped, unfinished, 380 s after the start of the cluster, so it misses the target of 5 minutes or nearly so. That run printed no phases.
 A profile on two CPUs was flat: about 6 µs a row in the importer, and 3 µs on each replica. Each batch waits for its slowest shard, so a large cluster now overlaps up to 32 batches. That gain is unmeasured.
-
-Two serial stages remained. The state file was synced after each batch, 6,100 times for 100 million rows, on the disk that 320 nodes were writing to. One sync now covers all batches that have completed meanwhile; its own gain is unmeasured.
-And one goroutine decoded, split and interpreted the rows of each of the three passes. Splitting them ahead on another takes a row from 286 to 206 ns (`BenchmarkReadRecords`, medians of three runs).
-
-With both, 100 million rows took 258 s in one run at b728a32b: 46 s to check them, about 24 to sort their hashes and digest the file, 132 to write and 56 to compare. Only the last two use the machine, which was then 70 to 87% busy.
-The export that followed was stopped, unfinished, after about 90 s.

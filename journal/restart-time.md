@@ -118,7 +118,7 @@ Two shards of five nodes, with 1.56 million keys and 1.4 million IDs each, resta
 | The same, without the profiler | 6.9 | 1.9 | | | |
 
 - **A request ID counts as 256 bytes of log.** A snapshot of 118 MB is then due after about 570,000 debits instead of 3 million. The calculated price is 200 bytes of snapshot for each debit and node instead of 40:
-  25 MB/s for 64 x 5 nodes at peak, and ten times that at ten times peak. [Its effect on the p99s](write-path-limits.md#snapshots-of-large-shards) was measured later. Fewer than 262,144 IDs make no snapshot due, which spares small shards the fixed costs.
+  25 MB/s for 64 x 5 nodes at peak, and ten times that at ten times peak. Its effect on the p99s was not isolated. Fewer than 262,144 IDs make no snapshot due, which spares small shards the fixed costs.
 - **A follower's checkpoint stores its applied index.** Its service knows no confirmed index, so the stored one stayed that of its last write outside the grant.
   The rest of the log was applied on the event loop after the election, when a shared host has confined the followers to a quarter of its CPUs. We found that only because `applyCommitted` was in the profile.
 
@@ -142,7 +142,7 @@ It costs time but no answer, and was [fixed later](restart-check-copies-logs.md#
 | Huge pages for all tables | 22,000 page faults instead of 47,000. The snapshot's system time was 99 to 505 ms against 76 to 201, probably because the host has to supply free huge pages again |
 | Huge pages for the indexes only | Snapshot 383 ms against 343; replay unchanged |
 | Overwriting a value of equal size in its cell | Replay 734 ms against 761, within the noise |
-| CRC-16 over four bytes a step | Replay 714 ms against 761. Not kept then, because reads share its larger tables. [Slot moves](slot-move-hosts.md#what-delays-the-reads) later brought eight bytes a step |
+| CRC-16 over four bytes a step | Replay 714 ms against 761. Not kept: reads would share its four times larger tables |
 | CRC-16 next to SHA-256, so that they overlap | No change |
 
 No function of the replay now has more than a sixth of its time.

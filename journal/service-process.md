@@ -1,7 +1,7 @@
 # The machine service as a process
 
 [Grants](machine-service.md) need a host: links between machines, a loop that never waits for the disk, and a choice of when to sync and whom to wake.
-The targets at peak were a debit p99 of 5 ms and a read p99 of 1 ms on 8 cores. [Its first results](earlier-figures.md#the-page-at-d79a699c) miss all three; this file says why.
+The targets at peak were a debit p99 of 5 ms and a read p99 of 1 ms on 8 cores. [The results](../docs/results.md#main-load) miss all three; this file says why.
 
 ## Design
 
@@ -105,5 +105,5 @@ Wrong guess: grants would leave reads alone. The hottest key now has an entry al
 
 ## Open
 
-- With cluster clients at the nodes, the debit p99 was 14 to 27 ms on a median of 2.5 ms. A quiet host [later had 7.3 ms](write-path-limits.md#wrong-guesses), and the fixed pacing [was replaced](service-pacing.md).
+- With cluster clients at the nodes, the debit p99 is 14 to 27 ms on a median of 2.5 ms. Early runs had 6 to 7 ms. Suspects: the services' loops wait for a CPU, or a full pipeline mutes connections for up to 20 ms.
 - A real power loss, and a disk limited to 3,000 operations a second, need separate machines and have not been tested.

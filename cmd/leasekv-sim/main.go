@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"syscall"
 	"time"
@@ -29,7 +30,10 @@ const (
 )
 
 func main() {
-	sim.TuneCollector()
+	// Runs allocate quickly and keep little, so the default would collect garbage constantly.
+	const heapSizePerWorker = 32 << 20
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+4) * heapSizePerWorker)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -31,77 +30,59 @@ type batch struct {
 	processed chan struct{}
 }
 
-// forEachBatch runs process for several batches of r.source at once, and then finish for them in order. One call of
-// finish gets all batches that were processed during the previous call, so that a slow disk does not limit the rate.
-func (r *importRun) forEachBatch(ctx context.Context, start Position, process func(context.Context, *batch) error, finish func([]*batch) error) error {
+// forEachBatch runs process for several batches of r.source at once, and then finish for each of them in order.
+func (r *importRun) forEachBatch(ctx context.Context, start Position, process func(context.Context, *batch) error, finish func(*batch) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	maxCount := min(max(r.Store.CountShards()/2, minConcurrentBatchCount), maxConcurrentBatchCount)
-	// A batch holds a permit until it is finished, so a send to either channel never blocks.
-	permits, started, processed := semaphore.NewWeighted(int64(maxCount)), make(chan *batch, maxCount), make(chan *batch, maxCount)
+	// The goroutine of finish holds one more.
+	batches := make(chan *batch, min(max(r.Store.CountShards()/2, minConcurrentBatchCount), maxConcurrentBatchCount)-1)
 	group.Go(func() error {
-		defer close(started)
-		return r.readBatches(ctx, start, func(current *batch) error {
-			if permits.Acquire(ctx, 1) != nil {
-				return context.Cause(ctx)
-			}
-			current.processed = make(chan struct{})
-			started <- current
-			group.Go(func() (err error) {
-				if err = process(ctx, current); err == nil {
-					close(current.processed)
-				}
-				return err
-			})
-			return nil
-		})
-	})
-	group.Go(func() error {
-		defer close(processed)
-		for current := range started {
+		defer close(batches)
+		current, size := batch{next: start}, 0
+		sendBatch := func() error {
+			full := &batch{records: current.records, next: current.next, processed: make(chan struct{})}
 			select {
-			case <-current.processed:
-				processed <- current
+			case batches <- full:
+				group.Go(func() (err error) {
+					if err = process(ctx, full); err == nil {
+						close(full.processed)
+					}
+					return err
+				})
+				current.records, size = make([]Record, 0, len(current.records)), 0
+				return nil
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
 		}
-		return nil
+		err := r.source.ReadRecords(ctx, start, func(records []Record, next Position) error {
+			current.records, current.next = append(current.records, records...), next
+			for _, record := range records {
+				size += len(record.Key) + len(record.Value)
+			}
+			if len(current.records) < batchRecordCount && size < batchSize {
+				return nil
+			}
+			return sendBatch()
+		})
+		if err != nil {
+			return err
+		}
+		return sendBatch()
 	})
 	group.Go(func() error {
-		for first := range processed {
-			batches := []*batch{first}
-			for range len(processed) {
-				batches = append(batches, <-processed)
+		for current := range batches {
+			select {
+			case <-current.processed:
+			case <-ctx.Done():
+				return context.Cause(ctx)
 			}
-			if err := finish(batches); err != nil {
+			if err := finish(current); err != nil {
 				return err
 			}
-			permits.Release(int64(len(batches)))
 		}
 		return nil
 	})
 	return group.Wait()
-}
-
-// readBatches passes the records of r.source from start on to visit. The last batch may be empty.
-func (r *importRun) readBatches(ctx context.Context, start Position, visit func(*batch) error) error {
-	current, size := &batch{next: start}, 0
-	err := r.source.ReadRecords(ctx, start, func(records []Record, next Position) error {
-		current.records, current.next = append(current.records, records...), next
-		for index := range records {
-			size += len(records[index].Key) + len(records[index].Value)
-		}
-		if len(current.records) < batchRecordCount && size < batchSize {
-			return nil
-		}
-		full := current
-		current, size = &batch{records: make([]Record, 0, len(full.records)), next: next}, 0
-		return visit(full)
-	})
-	if err != nil {
-		return err
-	}
-	return visit(current)
 }
 
 // executor runs one idempotent command for each record of a batch.

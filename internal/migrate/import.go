@@ -138,12 +138,9 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 		},
 	}
 	writeBatch := func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) }
-	return r.forEachBatch(ctx, r.state.Next, writeBatch, func(batches []*batch) error {
-		for _, current := range batches {
-			addProgress(len(current.records))
-			r.state.Next = current.next
-		}
-		r.result.CreatedCount = createdCount.Load()
+	return r.forEachBatch(ctx, r.state.Next, writeBatch, func(current *batch) error {
+		addProgress(len(current.records))
+		r.state.Next, r.result.CreatedCount = current.next, createdCount.Load()
 		return SaveState(r.result.StatePath, r.state)
 	})
 }
@@ -172,24 +169,18 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 		}
 		return reader.executeAll(ctx, current.records)
 	}
-	return r.forEachBatch(ctx, Position{}, compareBatch, func(batches []*batch) error {
-		for _, current := range batches {
-			r.countOutcomes(current)
-			addProgress(len(current.records))
+	return r.forEachBatch(ctx, Position{}, compareBatch, func(current *batch) error {
+		for index, outcome := range current.outcomes {
+			if current.records[index].Unsupported != "" {
+				outcome = OutcomeUnsupported
+			}
+			if r.result.Counts[outcome]++; outcome >= OutcomeDifferent {
+				r.OnMismatch(current.records[index], outcome)
+			}
 		}
+		addProgress(len(current.records))
 		return nil
 	})
-}
-
-func (r *importRun) countOutcomes(compared *batch) {
-	for index, outcome := range compared.outcomes {
-		if compared.records[index].Unsupported != "" {
-			outcome = OutcomeUnsupported
-		}
-		if r.result.Counts[outcome]++; outcome >= OutcomeDifferent {
-			r.OnMismatch(compared.records[index], outcome)
-		}
-	}
 }
 
 func (r *importRun) compareValue(record *Record, stored client.Reply) Outcome {

@@ -58,23 +58,11 @@ func (s shardStatus) isHealthy() bool {
 	})
 }
 
-type clusterStatus struct {
-	Shards   []shardStatus
-	Machines []struct {
-		Gateway *struct {
-			Address string
-			Report  *struct{ Counters map[string]int }
-		}
-	}
-	ConfigurationGroup struct {
-		LeaderMachine string `json:"leader_machine"`
-	} `json:"configuration_group"`
-}
-
-// cluster has TLS. Only a cluster of leasekv local has a supervisor of its own.
+// cluster is one leasekv local process with TLS and faults enabled, or an external cluster without a supervisor.
 type cluster struct {
 	binary, directory string
-	supervisor        *supervisor
+	supervisor        *exec.Cmd
+	exited            chan struct{}
 	tlsConfig         *tls.Config
 	user, secret      string
 	// locationFlags tell a leasekv command where the cluster is.
@@ -113,20 +101,13 @@ search:
 	return 0, fmt.Errorf("found no %d consecutive free ports", portCount)
 }
 
-// getPortCount covers the nodes, the configuration group and the gateways.
-func getPortCount(shardCount int) int { return 4*replicaCount*shardCount + 60 }
-
-func (o options) selectBasePort(shardCount int) (int, error) {
-	if o.basePort != 0 {
-		return o.basePort, nil
-	}
-	return findBasePort(getPortCount(shardCount))
-}
-
 func createCluster(ctx context.Context, o options, directory string, shardCount int) (*cluster, error) {
-	basePort, err := o.selectBasePort(shardCount)
-	if err != nil {
-		return nil, err
+	basePort := o.basePort
+	var err error
+	if basePort == 0 {
+		if basePort, err = findBasePort(4*replicaCount*shardCount + 16); err != nil {
+			return nil, err
+		}
 	}
 	c := &cluster{binary: o.binary, directory: directory, user: adminUser, locationFlags: []string{"--data-dir", directory}}
 	err = c.startSupervisor(ctx, nil, "--tls", "--profile", o.profile, "--read-mode", o.readMode,
@@ -141,16 +122,41 @@ func createCluster(ctx context.Context, o options, directory string, shardCount 
 	return c, nil
 }
 
-// startSupervisor runs leasekv local.
+// startSupervisor runs leasekv local, and returns once it has printed its ready line.
 func (c *cluster) startSupervisor(ctx context.Context, environment []string, flags ...string) error {
-	s, err := startSupervisor(ctx, c.directory+".log", environment, c.binary, append([]string{"local", "--enable-faults", "--data-dir", c.directory}, flags...)...)
-	if s != nil {
-		c.supervisor = s
+	output, err := os.Create(c.directory + ".log")
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	supervisor := exec.Command(c.binary, append([]string{"local", "--enable-faults", "--data-dir", c.directory}, flags...)...)
+	supervisor.Env = append(os.Environ(), environment...)
+	supervisor.Stdout, supervisor.Stderr = output, output
+	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := supervisor.Start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	exited := make(chan struct{})
+	c.supervisor, c.exited = supervisor, exited
+	go func() {
+		cancel(errors.Join(errors.New("leasekv local exited"), supervisor.Wait()))
+		close(exited)
+	}()
+	err = waitUntil(ctx, "the ready line in "+output.Name(), func() bool {
+		text, _ := os.ReadFile(output.Name())
+		return bytes.Contains(append([]byte("\n"), text...), []byte("\nready"))
+	})
+	if err != nil {
+		c.stopSupervisor()
 	}
 	return err
 }
 
-func (c *cluster) stopSupervisor() { c.supervisor.stopProcess(syscall.SIGTERM) }
+func (c *cluster) stopSupervisor() {
+	_ = c.supervisor.Process.Signal(syscall.SIGTERM) // It fails only if the process has exited.
+	<-c.exited
+}
 
 func (c *cluster) loadCredentials() error {
 	authority, authorityErr := os.ReadFile(filepath.Join(c.directory, "security", "ca.pem"))
@@ -175,25 +181,27 @@ func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, 
 }
 
 // getStatus ignores the exit status 1 with which leasekv status reports a shard that is not serving.
-func (c *cluster) getStatus(ctx context.Context) (status clusterStatus, err error) {
+func (c *cluster) getStatus(ctx context.Context) ([]shardStatus, error) {
+	var status struct{ Shards []shardStatus }
 	output, commandErr := c.runCommand(ctx, "status", "--json")
 	if err := json.Unmarshal(output, &status); err != nil {
-		return status, errors.Join(commandErr, err)
+		return nil, errors.Join(commandErr, err)
 	}
-	return status, nil
+	return status.Shards, nil
 }
 
 // waitUntilHealthy returns the first status in which every member is a caught-up voter of a serving shard.
-func (c *cluster) waitUntilHealthy(ctx context.Context) (status clusterStatus, err error) {
+func (c *cluster) waitUntilHealthy(ctx context.Context) ([]shardStatus, error) {
+	var shards []shardStatus
 	var statusErr error
-	err = waitUntil(ctx, "a healthy cluster", func() bool {
-		status, statusErr = c.getStatus(ctx)
-		return statusErr == nil && !slices.ContainsFunc(status.Shards, func(s shardStatus) bool { return !s.isHealthy() })
+	err := waitUntil(ctx, "a healthy cluster", func() bool {
+		shards, statusErr = c.getStatus(ctx)
+		return statusErr == nil && !slices.ContainsFunc(shards, func(s shardStatus) bool { return !s.isHealthy() })
 	})
 	if err != nil {
-		return status, errors.Join(err, statusErr)
+		return nil, errors.Join(err, statusErr)
 	}
-	return status, nil
+	return shards, nil
 }
 
 func (c *cluster) getNodeDirectory(node nodeID) string {

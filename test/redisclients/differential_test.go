@@ -24,7 +24,6 @@ var placeholders = map[string][]string{
 	"float":   {"0.1", "-1.5", "3", "5.0e3", "1e-5", "123456789.123456789", ".5", "text", "", "1 ", "nan"},
 	"future":  {"4000000000", "4100000000", "1", "0", "-1", "text"},
 	"flag":    {"NX", "XX", "nx", "other"},
-	"unit":    {"BIT", "bit", "BYTE", "other"},
 }
 
 var commandTemplates = []string{
@@ -34,7 +33,6 @@ var commandTemplates = []string{
 	"DEL key key", "DELIFEQ key value", "GETDEL key", "GETSET key value", "GETEX key", "GETEX key PERSIST", "GETEX key EX 1000",
 	"GETEX key PXAT 4000000000000", "GETEX key EXAT 1", "GETEX key PERSIST EX 1", "APPEND key value", "SETRANGE key offset value",
 	"SETBIT key integer 1", "SETBIT key offset 0", "SETBIT key offset integer", "GETBIT key integer",
-	"BITCOUNT key", "BITCOUNT key integer", "BITCOUNT key integer integer", "BITCOUNT key integer integer unit", "BITCOUNT key 0 1 BIT 2",
 	"INCR key", "DECRBY key integer", "INCRBYFLOAT key float", "INCRBYFLOAT key inf",
 	"EXPIREAT key future", "EXPIREAT key future flag", "PEXPIREAT key 4000000000000", "EXPIRE key 1000 flag", "PERSIST key",
 	"RENAME key key", "RENAMENX key key", "COPY key key", "COPY key key REPLACE", "COPY key key DB 0",
@@ -153,22 +151,6 @@ func TestRandomPatternsMatchValkey(t *testing.T) {
 		expected, actual := exchange(commands...)
 		for index, command := range commands {
 			require.Equal(t, errorTextPattern.ReplaceAllString(expected[index], ""), errorTextPattern.ReplaceAllString(actual[index], ""), "%q", command[3:])
-		}
-	})
-}
-
-func TestBitCountRangesMatchValkey(t *testing.T) {
-	forEachServer(t, func(t *testing.T, seed uint64, exchange func(...[]string) (expected, actual []string)) {
-		random, commands := rand.New(rand.NewPCG(seed, 3)), [][]string{{"SET", "{tag}0", "\xff\x01 twenty-three bytes \x80"}}
-		for index, unit := range []string{"BYTE", "BIT"} {
-			limit := []int{30, 200}[index]
-			for range 300 {
-				commands = append(commands, []string{"BITCOUNT", "{tag}0", fmt.Sprint(random.IntN(2*limit) - limit), fmt.Sprint(random.IntN(2*limit) - limit), unit})
-			}
-		}
-		expected, actual := exchange(commands...)
-		for index, command := range commands {
-			require.Equal(t, expected[index], actual[index], "%q", command)
 		}
 	})
 }

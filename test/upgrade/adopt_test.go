@@ -29,6 +29,7 @@ func TestUpgradedClusterIsAdoptedUnderLoad(t *testing.T) {
 	require.NoError(t, os.WriteFile(c.getPath("cluster.toml"), releasedFile, 0o600))
 	_, err = c.runCommand(released, "drain", "m2", "--timeout=3s")
 	require.ErrorContains(t, err, "change only through a plan")
+	require.NoError(t, os.Setenv("LEASEKV_SLOT_MOVES", "1"))
 	c.requireSuccess(current, "shard", "move", "--slots=0-99", "--to=1")
 	crashMachines(c, machineNames...)
 	load.stopWorkers()

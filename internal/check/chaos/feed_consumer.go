@@ -1,14 +1,13 @@
 package chaos
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +29,6 @@ type feedConsumer struct {
 	// finalTime follows the final reads. completeShards have delivered every write before it.
 	finalTime      atomic.Pointer[time.Time]
 	completeShards map[int]bool
-	isComplete     bool
 }
 
 // startFeedConsumer precedes the first write. finish follows the final reads.
@@ -46,7 +44,7 @@ func (w *workload) startFeedConsumer(ctx context.Context) (finish func(), err er
 	var done sync.WaitGroup
 	done.Go(func() {
 		random := rand.New(rand.NewPCG(s.options.Seed, 1<<32))
-		for ctx.Err() == nil && !c.isComplete {
+		for ctx.Err() == nil && len(c.completeShards) < len(w.shards) {
 			if err := c.consumeRecords(ctx, time.Duration(random.Int64N(int64(maxConsumerLifetime)))); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 				s.recordError(fmt.Errorf("follow the feed: %w", err))
 				return
@@ -60,7 +58,7 @@ func (w *workload) startFeedConsumer(ctx context.Context) (finish func(), err er
 		done.Wait()
 		s.updateRun(func(run *history.Run) {
 			for shard := range run.Shards {
-				run.Shards[shard].IsFeedComplete = c.isComplete || c.completeShards[shard] && !s.movesSlots
+				run.Shards[shard].IsFeedComplete = c.completeShards[shard]
 			}
 		})
 	}, nil
@@ -74,13 +72,10 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 		if err == nil {
 			err = c.recordBatch(&batch)
 		}
-		if finalTime := c.finalTime.Load(); err == nil && finalTime != nil && batch.CompleteTime.After(*finalTime) {
-			var feedCount int
+		if finalTime := c.finalTime.Load(); finalTime != nil && batch.CompleteTime.After(*finalTime) {
 			c.completeShards[batch.Shard] = true
-			feedCount, err = c.client.CountFeeds(ctx)
-			c.isComplete = len(c.completeShards) == feedCount
 		}
-		if err != nil || c.isComplete {
+		if err != nil || len(c.completeShards) == len(c.shards) {
 			return err
 		}
 		if position[batch.Shard] = batch.Cursor; time.Since(saveTime) >= consumerCheckpointInterval {
@@ -91,10 +86,9 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 }
 
 func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
+	keyPrefix := c.shards[batch.Shard].keyPrefix
 	for _, entry := range batch.Entries {
-		// A key stays in the history of its first shard when its slot moves.
-		shard := slices.IndexFunc(c.shards, func(w *shardWorkload) bool { return bytes.Contains(entry.Data, []byte(w.keyPrefix)) })
-		if shard < 0 {
+		if !strings.Contains(string(entry.Data), keyPrefix) {
 			continue
 		}
 		record, err := entry.DecodeRecord()
@@ -102,9 +96,9 @@ func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
 			return err
 		}
 		// The history lacks the write of acceptsPayments.
-		if record.Key != c.shards[shard].keyPrefix+"payments" {
+		if record.Key != keyPrefix+"payments" {
 			now := c.session.readClock()
-			c.recorder.Record(shard, history.Operation{
+			c.recorder.Record(batch.Shard, history.Operation{
 				Span: history.Span{Start: now, End: now}, Command: history.Consume, Outcome: history.Answered, RecordID: entry.ID, Record: &record,
 			})
 		}

@@ -47,10 +47,7 @@ func (i *faultGenerator) stepClocks(target *node, duration time.Duration) bool {
 	}
 	target.recordClockGain(sources...)
 	target.isolateClockFault()
-	if i.options.UsesSequencing {
-		i.scheduleStreams(4, 0)
-		i.runFor(i.computeCommitTime())
-	}
+	i.runIntoStreams(i.computeCommitTime())
 	i.scheduleWrites(2, 0)
 	return true
 }

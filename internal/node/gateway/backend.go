@@ -132,6 +132,20 @@ func (b *backend) visitRouters(visit func(index int, router *router)) {
 	}
 }
 
+// checkTimeouts runs every routing.MonitorInterval.
+func (b *backend) checkTimeouts() {
+	b.readClock()
+	b.visitRouters(func(_ int, router *router) {
+		if router.CheckTimeouts(); router.NeedsSlotMap() {
+			b.tracker.RequestRefresh() // The shard may have new members.
+		}
+	})
+	b.checkRetiredRouters()
+	b.repeatFanOuts()
+	b.verifyLocalTables()
+	b.scheduleAwaitingSessions()
+}
+
 func (b *backend) scheduleAwaitingSessions() {
 	for s := range b.awaitingTable {
 		s.scheduleRun()

@@ -48,7 +48,7 @@ type Options struct {
 	LoadCluster func() (*topology.Cluster, error)
 	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
 	ThreadCount int
-	// LoopCPUs holds the CPU of each of the first workers. The others may run on any.
+	// LoopCPUs holds the CPU of each of the first loops. The others may run on any.
 	LoopCPUs []int
 	// RetryTimeout is how long a request is held for a leader.
 	RetryTimeout time.Duration
@@ -84,8 +84,6 @@ type gateway struct {
 	options Options
 	workers []*worker
 	serviceParts
-	cpuLoad          affinity.LoadMeter
-	servicePlacement servicePlacement
 	// loop is that of the first worker. It runs the listener, and owns the fields below.
 	loop       *eventloop.Loop
 	listener   *eventloop.Listener
@@ -123,7 +121,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	g.loop = g.workers[0].loop
 	g.goroutines.Go(func() { g.trackCluster(runContext) })
-	g.goroutines.Go(func() { g.measureCPULoad(runContext) })
 	if store := options.Security; store != nil {
 		applySecurity := func(w *worker) { w.server.SetSecurity(store.GetState()) }
 		for _, w := range g.workers {
@@ -159,7 +156,12 @@ func Run(ctx context.Context, options Options) error {
 	for index, w := range g.workers {
 		loops.Go(func() error {
 			defer g.stopWorkers()
-			return options.runPinned(index, func() error { return w.loop.Run(w.processIteration) })
+			if index < len(options.LoopCPUs) {
+				if err := affinity.PinGoroutine(options.LoopCPUs[index]); err != nil {
+					return err
+				}
+			}
+			return w.loop.Run(w.processIteration)
 		})
 	}
 	return loops.Wait()

@@ -22,8 +22,6 @@ type worker struct {
 	server  *server.Server
 	pacer   pacer
 	balancer
-	// The first uncheckedShardCount shards await their timeout check of this routing.MonitorInterval.
-	uncheckedShardCount int
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
@@ -42,14 +40,10 @@ func (g *gateway) addWorker(bootID string) error {
 	w.backend.sumCounters = func() counters { return g.sumStatistics(w).requests }
 	settings := g.options.Settings
 	settings.Share = server.Share{Index: len(g.workers), Count: g.options.ThreadCount, SumCounters: func() server.Counters { return g.sumStatistics(w).connections }}
-	isLender := len(g.workers) == lenderIndex
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)
 	w.repeatTask(routing.MonitorInterval, func() {
-		w.beginTimeoutChecks()
-		w.updateTickPeriod(g.cpuLoad.GetScarcity())
-		if isLender {
-			g.placeService(w.pacer.isOn)
-		}
+		w.backend.checkTimeouts()
+		w.updateTickPeriod()
 		w.updateLoad(w.pacer.rate)
 		w.connectionCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
 		g.beginMove(w)
@@ -64,19 +58,14 @@ func (g *gateway) addWorker(bootID string) error {
 func (w *worker) processIteration() time.Duration {
 	time.Sleep(w.loopLag)
 	w.continueMove()
-	w.continueTimeoutChecks()
 	w.backend.links.FlushLinks()
 	w.loop.DispatchStage(incomingLinkStage)
 	w.backend.writes.flushWrites()
 	w.backend.local.runQueue()
 	w.loop.DispatchStage(outgoingLinkStage)
-	w.backend.local.runQueue() // A read that has met the lock of a table would otherwise wait for the next iteration.
 	w.backend.runSessions()
 	sleep := w.server.Process()
 	if w.backend.writes.flushWrites(); w.backend.scheduled.GetLength() == 0 {
-		if w.uncheckedShardCount > 0 {
-			sleep = min(sleep, tickPeriod)
-		}
 		if w.move != nil {
 			sleep = min(sleep, moveInterval)
 		}

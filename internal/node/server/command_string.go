@@ -21,7 +21,6 @@ func listStringCommands() []command {
 		{name: "append", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newValueParser(kv.OpAppend)},
 		{name: "setrange", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetRange},
 		{name: "getbit", arity: 3, role: roleRead, keys: singleKey, read: readBit, readsOnlyValues: true},
-		{name: "bitcount", arity: -2, role: roleRead, keys: singleKey, read: readBitCount, readsOnlyValues: true},
 		{name: "setbit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetBit},
 		{name: "incrbyfloat", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newValueParser(kv.OpIncrByFloat)},
 		{name: "rename", arity: 3, role: roleWrite, keys: twoKeys, parseWrite: newRenameParser(kv.ConditionNone), appendResult: newRenameReply(appendResult)},
@@ -43,23 +42,17 @@ func readRange(output []byte, state *kv.State, r *session.Request) []byte {
 	if r.ExtraCost = len(value); keyType == kv.TypeHash {
 		return appendError(output, errWrongType)
 	}
-	start, end = resolveRange(start, end, int64(len(value)))
-	return resp.AppendBulk(output, value[start:end])
-}
-
-// resolveRange converts the inclusive indexes first and last, which count from the end if negative, to a half-open range within size.
-func resolveRange(first, last, size int64) (start, end int64) {
-	isReversed := first < 0 && first > last
-	if first < 0 {
-		first = max(first+size, 0)
+	isReversed, size := start < 0 && start > end, int64(len(value))
+	if start < 0 {
+		start = max(start+size, 0)
 	}
-	if last < 0 {
-		last = max(last+size, 0)
+	if end < 0 {
+		end = max(end+size, 0)
 	}
-	if last = min(last, size-1); isReversed || first > last {
-		return 0, 0
+	if end = min(end, size-1); isReversed || start > end {
+		return resp.AppendBulk(output, "")
 	}
-	return first, last + 1
+	return resp.AppendBulk(output, value[start:end+1])
 }
 
 func parseGetDel(write *kv.Command, _ [][]byte) error {

@@ -101,14 +101,9 @@ const offerInterval = time.Millisecond
 
 // OfferDocument sends document to nodes, and returns those that have not confirmed it.
 func (c *Client) OfferDocument(ctx context.Context, nodes []topology.Node, document *configuration.Document) (remaining []topology.Node, err error) {
-	return c.OfferDocumentAtInterval(ctx, nodes, document, offerInterval)
-}
-
-// OfferDocumentAtInterval is OfferDocument with another time between two nodes.
-func (c *Client) OfferDocumentAtInterval(ctx context.Context, nodes []topology.Node, document *configuration.Document, interval time.Duration) (remaining []topology.Node, err error) {
 	var mutex sync.Mutex
 	request := adminapi.DocumentRequest{Document: configuration.EncodeDocument(document)}
-	ticker := time.NewTicker(interval)
+	ticker := time.NewTicker(offerInterval)
 	defer ticker.Stop()
 	err = ForEachNode(nodes, func(node topology.Node) error {
 		<-ticker.C

@@ -19,8 +19,6 @@ var (
 		{"service_open_grants", newGauge("service_open_grants", "Nodes for which the machine service stores entries now."), nil},
 		{"service_grants", newCounter("service_grants_total", "Grants that nodes have opened."), nil},
 		{"service_records", newCounter("service_records_total", "Records of entries in the shared log."), nil},
-		{"service_sequenced_writes", newCounter("service_sequenced_writes_total", "Writes that the service has appended for a leader."), nil},
-		{"service_returned_writes", newCounter("service_returned_writes_total", "Writes that the service has left to the node."), nil},
 		{"service_syncs", newCounter("service_syncs_total", "Syncs of the shared log."), nil},
 		{"service_log_failures", newCounter("service_log_failures_total", "Errors after which the nodes used their own logs."), nil},
 		{"service_links", newGauge("service_links", "Other machines that share a shard with this one."), nil},

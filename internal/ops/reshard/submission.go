@@ -17,9 +17,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 )
 
-// DefaultParallelism is the number of moves that run at one time. One takes about half a CPU on all replicas together, and 16
-// saturated a host at peak load (journal/slot-move-hosts.md).
-const DefaultParallelism = 4
+// DefaultParallelism is the number of moves that run at one time.
+const DefaultParallelism = 16
 
 // MaxShardCount keeps the configuration document within its limit.
 const MaxShardCount = 1024

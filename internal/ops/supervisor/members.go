@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 const (
@@ -22,8 +21,6 @@ const (
 	pollsPerSelection = 10
 	// removalDelay is the time for which a removed node still redirects its clients.
 	removalDelay = 2 * time.Second
-	// nodeStartInterval separates the starts beside running nodes. It is about the CPU time of one (journal/slot-move-hosts.md).
-	nodeStartInterval = 25 * time.Millisecond
 )
 
 // GetMembersFile returns the path of the layouts that the supervisor has learned from the nodes.
@@ -51,11 +48,10 @@ func (s *nodeSet) hasNewNode(cluster *topology.Cluster) bool {
 	return slices.ContainsFunc(s.selectNodes(cluster), func(node topology.Node) bool { return s.stopFunctions[node.ID] == nil })
 }
 
-func (s *nodeSet) startNode(ctx context.Context, node topology.Node, delay time.Duration) {
+func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
 	nodeContext, stop := context.WithCancel(ctx)
 	s.stopFunctions[node.ID] = stop
 	s.group.Go(func() error {
-		clock.SleepUntilDone(nodeContext, delay)
 		if err := s.superviseNode(nodeContext, node); nodeContext.Err() == nil {
 			return err
 		}
@@ -164,14 +160,11 @@ func (s *nodeSet) updateProcesses(ctx context.Context, cluster *topology.Cluster
 			delete(s.stopFunctions, id)
 		}
 	}
-	document, hasRunningNodes := s.document.Load(), len(s.stopFunctions) > 0
-	var delay time.Duration
+	document := s.document.Load()
 	for _, node := range nodes {
 		if s.stopFunctions[node.ID] == nil && (document == nil || document.FindLayout(node.Shard).FindNode(node.ID) != nil) {
 			s.Logger.Info("starting a new node", "node", node.ID, "shard", node.Shard)
-			if s.startNode(ctx, node, delay); hasRunningNodes {
-				delay += nodeStartInterval
-			}
+			s.startNode(ctx, node)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return nil
 	})
 	for _, node := range s.nodes {
-		running.startNode(groupContext, node, 0)
+		running.startNode(groupContext, node)
 	}
 	reapInheritedChildren()
 	s.startGateways(groupContext)

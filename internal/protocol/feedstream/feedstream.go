@@ -3,8 +3,9 @@ package feedstream
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
@@ -15,41 +16,37 @@ const (
 	CodeTrimmed = "FEEDTRIMMED"
 	// CodeHistory means that the cursor is not from the shard's present history.
 	CodeHistory = "FEEDHISTORY"
-	// CodeStream means that the key is not a stream of this cluster.
+	// CodeStream means that the key is not the stream of the shard that owns its slot.
 	CodeStream = "NOFEED"
 )
 
-// FormatKey returns a stream key of shard. Unless tag hashes to one of its slots, a read is redirected with ASK.
+// FormatPrefix returns what precedes the hash tag in the stream keys of shard.
+func FormatPrefix(incarnation string, shard int) string {
+	return fmt.Sprintf("feed:%s:%d:", incarnation, shard)
+}
+
+// FormatKey returns a stream key of shard. tag must hash to one of its slots.
 func FormatKey(incarnation string, shard int, tag string) string {
-	return fmt.Sprintf("feed:%s:%d:{%s}", incarnation, shard, tag)
+	return FormatPrefix(incarnation, shard) + "{" + tag + "}"
 }
 
-// ParseKey takes a result of FormatKey.
-func ParseKey(key []byte) (incarnation string, shard int, isValid bool) {
-	fields := strings.SplitN(string(key), ":", 4)
-	if len(fields) < 4 || fields[0] != "feed" {
-		return "", 0, false
-	}
-	shard, err := strconv.Atoi(fields[2])
-	return fields[1], shard, err == nil && shard >= 0
-}
-
-// ListKeys returns the keys of streamCount streams. A hash tag is the lowest number that hashes to the shard, or 0 if that has no slot.
-func ListKeys(incarnation string, streamCount int, slotMap *slot.Map) []string {
-	keys, missingCount := make([]string, streamCount), 0
-	for shard := range keys {
-		if shard < slotMap.CountShards() && len(slotMap.GetSlots(shard)) > 0 {
-			missingCount++
-		} else {
-			keys[shard] = FormatKey(incarnation, shard, "0")
+// ListKeys returns the stream key of each shard that owns a slot. Its hash tag is the lowest number that hashes to that shard.
+func ListKeys(incarnation string, findOwner func(slot int) int) (sorted []string) {
+	keys := map[int]string{}
+	for index := range slot.Count {
+		if index == 0 || findOwner(index) != findOwner(index-1) {
+			keys[findOwner(index)] = ""
 		}
 	}
-	for number := 0; missingCount > 0; number++ {
+	for number, missingCount := 0, len(keys); missingCount > 0; number++ {
 		tag := strconv.Itoa(number)
-		if shard := slotMap.FindKeyShard([]byte(tag)); shard < streamCount && keys[shard] == "" {
+		if shard := findOwner(slot.ComputeSlot([]byte(tag))); keys[shard] == "" {
 			keys[shard] = FormatKey(incarnation, shard, tag)
 			missingCount--
 		}
 	}
-	return keys
+	for _, shard := range slices.Sorted(maps.Keys(keys)) {
+		sorted = append(sorted, keys[shard])
+	}
+	return sorted
 }

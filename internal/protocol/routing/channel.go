@@ -136,16 +136,8 @@ func (c *Channel[P]) handleProbeReply(isAnswered bool, reply *resp.Reply, arriva
 	}
 	// A late reply alone does not suspend the channel, because this process may have been paused.
 	isTimely := arrivalTime-c.probeTime <= max(c.detector.getOverdueLatency(), c.router.fallback.detector.getOverdueLatency())
-	if isValid && c.isNodeSaturated() {
-		isTimely = true
-		c.detector.raiseInterval(arrivalTime - c.probeTime)
-	}
 	c.isProbing, c.isUsable = false, isValid && (c.isUsable || isTimely)
 }
-
-// isNodeSaturated reports whether reads wait for room on the router's connections. A slow gateway then keeps the reads,
-// because the nodes may be using its CPU time for them (journal/read-latency.md).
-func (c *Channel[P]) isNodeSaturated() bool { return c.router.reads.hasQueued() }
 
 // takeRead returns false for a read that has been returned to the router.
 func (c *Channel[P]) takeRead(number uint32) (request Request[P], isAwaited bool) {
@@ -197,7 +189,7 @@ func (c *Channel[P]) checkReads() {
 	c.detector.recordCheck(0, c.waitCheckCount > 0, c.hasNewReply)
 	c.hasNewReply = false
 	c.detector.raiseInterval(2 * (now - c.checkTime))
-	if c.detector.isOverdue() || c.waitCheckCount >= maxWaitCheckCount && !c.isNodeSaturated() {
+	if c.detector.isOverdue() || c.waitCheckCount >= maxWaitCheckCount {
 		c.suspendChannel()
 	} else if !r.fallback.isScheduled { // Without reads of its own, it would keep the interval of the last overload.
 		r.fallback.detector.interval = c.detector.interval

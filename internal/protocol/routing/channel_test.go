@@ -73,7 +73,7 @@ func (g *fakeGateway) SendRequest(request readlink.Request) bool {
 		report := clientlease.Report{Term: 1, NextRound: round + 1, ConfirmedRound: round, Duration: fakeLeaseDuration, MinWindow: g.minWindow}
 		frame.Payload = clientlease.AppendReport(nil, report)
 	}
-	s.scheduleEvent(max(s.now, g.busyUntil)+fakeRoundTrip+g.roundTrip+delay, func() {
+	s.scheduleEvent(max(s.now, g.busyUntil)+fakeRoundTrip+delay, func() {
 		var reply resp.Reply
 		if read, hasResult := channel.HandleReply(&frame, s.now, &reply); hasResult {
 			require.EqualValues(s.t, read.Payload, reply.Integer)
@@ -174,23 +174,4 @@ func TestHeldReadsSendNoLoadToTheNodeWhileTheGatewayAnswers(t *testing.T) {
 	reads := s.runReads(100 * time.Millisecond)
 	s.runReads(time.Second)
 	require.Less(t, s.getMaxLatency(reads...), 2*maxWaitCheckCount*minCheckInterval)
-}
-
-func TestSlowGatewayTakesTheReadsOnlyFromASaturatedNode(t *testing.T) {
-	for readsPerMillisecond, isSaturated := range map[int]bool{1: false, MaxWindow / 100: true} {
-		s, g := newLinkedShard(t, 0)
-		g.roundTrip = 45 * time.Millisecond
-		for _, node := range s.nodes {
-			node.serviceTime = 200 * time.Microsecond
-		}
-		var reads []*fakeRequest
-		for range 700 {
-			for range readsPerMillisecond {
-				reads = append(reads, s.submitRequest(Read))
-			}
-			s.advanceClock(time.Millisecond)
-		}
-		s.advanceClock(2 * g.roundTrip)
-		require.Equal(t, isSaturated, g.countAnswers(reads) > len(reads)/3, "the gateway answered %d of %d reads", g.countAnswers(reads), len(reads))
-	}
 }

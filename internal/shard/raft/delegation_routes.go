@@ -32,9 +32,8 @@ type routing struct {
 	submittedRound                Round
 	activeCount                   int
 	// hasQuorum is true if the service can commit without the other followers.
-	hasQuorum  bool
-	wakeMode   WakeMode
-	submission Submission
+	hasQuorum, isQuiet bool
+	submission         Submission
 	// permit is the last that was submitted.
 	permit          Permit
 	isPermitRevoked bool
@@ -213,7 +212,7 @@ func (d *delegation) awaitRoutes() clock.Instant {
 		return clock.Never
 	}
 	c, state, deadline := d.core, &d.routing, clock.Never
-	isQuiet := state.hasQuorum
+	isQuiet := state.hasQuorum && !c.isLatencyRequested()
 	for _, follower := range c.leader.followers {
 		switch route := &follower.route; {
 		case !route.isActive:
@@ -225,9 +224,9 @@ func (d *delegation) awaitRoutes() clock.Instant {
 			route.waitStart = clock.Never
 		}
 	}
-	if mode := d.selectWakeMode(isQuiet); mode != state.wakeMode {
-		state.wakeMode = mode
-		if d.grant.SetWakeMode(mode); mode != WakeOnConfirmation {
+	if isQuiet != state.isQuiet {
+		state.isQuiet = isQuiet
+		if d.grant.SetQuiet(isQuiet); !isQuiet {
 			// The service has not signalled the progress since the last consumption.
 			return c.now.Raw
 		}
@@ -237,17 +236,6 @@ func (d *delegation) awaitRoutes() clock.Instant {
 		return clock.Never
 	}
 	return deadline
-}
-
-// selectWakeMode keeps wake-ups rare while latencies are requested, because saturated CPUs also cause that request.
-func (d *delegation) selectWakeMode(isQuiet bool) WakeMode {
-	switch {
-	case !isQuiet:
-		return WakeOnProgress
-	case d.core.isLatencyRequested():
-		return WakeOnOwnSync
-	}
-	return WakeOnConfirmation
 }
 
 func getRouteDeadline(follower *progress) clock.Instant {

@@ -42,15 +42,14 @@ type Permit struct {
 // ComputeTime returns the time of an entry that the service appends at now, if it may. That is never less than what
 // the leader would have chosen, because log time would gain the difference later.
 func (p *Permit) ComputeTime(now clock.Reading) (entryTime LogTime, isValid bool) {
-	age := p.ComputeAge(now)
+	age := p.computeAge(now)
 	if defect.PermitTimeStands {
 		return p.Time, true
 	}
 	return p.Time + LogTime(float64(age)/(1+p.MaxClockDrift)), age >= 0 && (age < p.Lifetime || defect.PermitNeverExpires)
 }
 
-// ComputeAge returns the time since Reading on the slower of the two clocks.
-func (p *Permit) ComputeAge(now clock.Reading) time.Duration {
+func (p *Permit) computeAge(now clock.Reading) time.Duration {
 	return min(now.Raw.Sub(p.Reading.Raw), now.Boot.Sub(p.Reading.Boot))
 }
 
@@ -127,7 +126,7 @@ func (d *delegation) updatePermit() (isDue bool) {
 	if previous.Number == 0 {
 		d.permits.number++
 	}
-	age := previous.ComputeAge(c.now)
+	age := previous.computeAge(c.now)
 	// A backward step of a clock would make the service's time fall behind.
 	isBehind := time.Duration(float64(next.Time-previous.Time)*(1+next.MaxClockDrift)) > age+time.Microsecond/2
 	extension := next.Lifetime - max(previous.Lifetime-age, 0)

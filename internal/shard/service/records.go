@@ -8,7 +8,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // wakeSize is the size of unconsumed records at which a follower is woken before its next heartbeat.
@@ -109,7 +108,6 @@ func (s *Service) HasRecords() bool { return len(s.added.records) > 0 || s.hasCo
 // continue meanwhile. After an error of BeginBatch or FinishBatch, the host must call CloseGrants and nothing else.
 func (s *Service) BeginBatch() (storage.SharedWrite, error) {
 	s.added, s.writing, s.hasCommitRecords = s.writing, s.added, false
-	s.deadlines.added, s.deadlines.writing = clock.Never, s.deadlines.added
 	return s.options.Log.BeginBatch()
 }
 
@@ -118,7 +116,6 @@ func (s *Service) FinishBatch(write storage.SharedWrite, writeErr error) error {
 	if err := s.options.Log.FinishBatch(write, writeErr); err != nil {
 		return err
 	}
-	s.deadlines.writing = clock.Never
 	s.publishRecords(&s.writing)
 	return nil
 }
@@ -141,20 +138,11 @@ func (s *Service) publishRecord(g *openGrant, lastIndex raft.Index, record []byt
 		s.endGrant(g)
 		return
 	}
-	g.needsWake = g.needsWake || g.isSyncAwaited() || previousSize < wakeSize && ring.GetUsedSize() >= wakeSize
+	// A quiet leader learns of its sync with the confirmation, unless that has come first.
+	isAwaited := g.syncedIndex < g.submittedIndex && (!g.segment.IsQuiet() || g.confirmed >= g.lastIndex)
+	g.needsWake = g.needsWake || isAwaited || previousSize < wakeSize && ring.GetUsedSize() >= wakeSize
 	g.syncedIndex, g.follower.isAckDue = lastIndex, true
 	s.markChanged(g)
-}
-
-// isSyncAwaited reports whether the node must be woken for the record after syncedIndex.
-func (g *openGrant) isSyncAwaited() bool {
-	mode := g.segment.GetWakeMode()
-	if mode == raft.WakeOnOwnSync {
-		// The leader has taken the sequenced entries up to the confirmed one.
-		return g.syncedIndex < max(g.submittedIndex, g.confirmed)
-	}
-	// Otherwise a leader learns of its sync with the confirmation, unless that has come first.
-	return g.syncedIndex < max(g.submittedIndex, g.sequencer.lastIndex) && (mode == raft.WakeOnProgress || g.confirmed >= g.lastIndex)
 }
 
 // publishCommit precedes every message that vouches for the node. It reports whether the grant was open, and the node alive,

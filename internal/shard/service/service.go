@@ -15,7 +15,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // Grantor is the node process behind one grant.
@@ -44,8 +43,6 @@ type Options struct {
 	Commits *grant.CommitTable
 	// FinishWrite returns an argument of SubmitWrite. It must not call the Service.
 	FinishWrite func(*Write)
-	// UpdateAlarm, unless nil, is the last step of FlushOutput. It calls UpdateStorageDeadline.
-	UpdateAlarm func()
 	Logger      *slog.Logger
 }
 
@@ -75,7 +72,6 @@ type Service struct {
 	added, writing recordQueue
 	// hasCommitRecords is true if the next batch holds a result of AddCommitRecords.
 	hasUnstoredCommits, hasCommitRecords bool
-	deadlines                            storageDeadlines
 	statistics                           Statistics
 
 	// The remaining fields only save allocations.
@@ -98,7 +94,7 @@ type openGrant struct {
 	commitSlot int
 
 	// lastIndex is the last entry that was added to the log, syncedIndex the last that was published,
-	// and submittedIndex the last that the node has submitted.
+	// and submittedIndex the last that the node waits for.
 	lastIndex, syncedIndex, submittedIndex raft.Index
 	// commit and confirmed may exceed lastIndex. commitAck is the last synced index whose commit was published.
 	commit, confirmed, commitAck raft.Index
@@ -114,7 +110,7 @@ type openGrant struct {
 
 // New returns a service without grants.
 func New(options Options) *Service {
-	return &Service{options: options, grantsByID: map[grant.ID]*openGrant{}, members: map[int]*member{}, deadlines: storageDeadlines{clock.Never, clock.Never, clock.Never}}
+	return &Service{options: options, grantsByID: map[grant.ID]*openGrant{}, members: map[int]*member{}}
 }
 
 // GetStatistics returns the current counts.
@@ -243,9 +239,7 @@ func (s *Service) FlushOutput() {
 			g.grantor.WakeNode()
 		}
 	}
-	if s.changed = s.changed[:0]; s.options.UpdateAlarm != nil {
-		s.options.UpdateAlarm()
-	}
+	s.changed = s.changed[:0]
 }
 
 // CloseGrants sends every node back to its own log and sockets without a timeout.

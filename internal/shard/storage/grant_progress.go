@@ -61,10 +61,10 @@ func (g *grantWriter) SubmitEntries(submission *raft.Submission) bool {
 	return true
 }
 
-// SetWakeMode implements raft.Grant.
-func (g *grantWriter) SetWakeMode(mode raft.WakeMode) {
+// SetQuiet implements raft.Grant.
+func (g *grantWriter) SetQuiet(isQuiet bool) {
 	if g.segment != nil {
-		g.segment.SetWakeMode(mode)
+		g.segment.SetQuiet(isQuiet)
 	}
 }
 

@@ -9,23 +9,13 @@ type Stage uint8
 // SetStage leaves the events of the connection to DispatchStage, unless stage is 0.
 func (c *Conn) SetStage(stage Stage) { c.loop.sources[c.fd].stage = stage }
 
-// DispatchStage handles the events of stage. The process function must call it for each stage in use.
+// DispatchStage handles this iteration's events of stage. The process function must call it for each stage in use.
 func (l *Loop) DispatchStage(stage Stage) {
-	if l.tickPeriod > 0 {
-		l.refreshEvents()
-	}
 	for _, event := range l.events[:l.eventCount] {
 		if source := &l.sources[event.Fd]; source.stage == stage {
 			source.handleEvent(event.Events)
 		}
 	}
-}
-
-// refreshEvents adds the input that has arrived during this iteration, which would otherwise wait for the next.
-func (l *Loop) refreshEvents() {
-	// With a timeout of 0, the call fails only for an invalid argument. Sockets are level-triggered, so they lose no event.
-	l.eventCount, _ = waitEpoll(l.poller.epollFD, l.events[:maxEventCount], 0)
-	l.hasPendingWork = l.hasPendingWork || l.hasTasks.Load()
 }
 
 // FlushOutput writes Output now instead of at the end of the iteration, unless that is bulk work.
