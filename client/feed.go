@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // The cursors that are valid in every shard's feed.
@@ -59,22 +62,53 @@ type FeedEntry struct {
 // NewFeedCheckpoint returns a checkpoint with start, which is FeedBeginning, FeedOldest or FeedEnd, for every shard.
 // It resolves FeedEnd, so that the checkpoint precedes every write that begins afterwards.
 func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheckpoint, error) {
+	feedCount, err := c.CountFeeds(ctx)
+	if err != nil {
+		return nil, err
+	}
 	checkpoint := FeedCheckpoint{}
-	for _, shard := range c.layout.Load().shards {
-		if checkpoint[shard.number] = start; start == FeedEnd {
-			batch, err := (&feedReader{client: c, shardNumber: shard.number, format: "RAW"}).readBatch(ctx, start)
-			if err != nil {
-				return nil, err
-			}
-			checkpoint[shard.number] = batch.Cursor
+	for number := range feedCount {
+		if checkpoint[number] = start; start != FeedEnd {
+			continue
+		}
+		err := (&feedReader{client: c, shardNumber: number, format: "RAW"}).sendBatches(ctx, start, func(batch FeedBatch) bool {
+			checkpoint[number] = batch.Cursor
+			return false
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return checkpoint, nil
 }
 
-// FollowFeed iterates over the changes of the whole cluster after checkpoint, which it copies. The records of a shard arrive
-// in order and without gaps, and an idle shard yields an empty batch twice a second. It waits for unavailable
-// shards. The iteration ends with an error, such as that of ctx, ErrFeedTrimmed or ErrFeedHistory.
+// CountFeeds returns the number of values of FeedBatch.Shard, which includes shards without slots and retired ones. It waits until a node answers.
+func (c *Client) CountFeeds(ctx context.Context) (int, error) {
+	for {
+		reply, err := c.executeFeedCommand(ctx, routing.AnyShard, "FEEDS")
+		if err == nil || !isFeedUnavailable(err) {
+			return reply.Count, err
+		}
+		if !clock.SleepUntilDone(ctx, feedReportInterval) {
+			return 0, errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
+
+func (c *Client) executeFeedCommand(ctx context.Context, shardNumber int, arguments ...string) (Reply, error) {
+	if c.ctx.Err() != nil {
+		return Reply{}, ErrClosed
+	}
+	reply, err := c.tracker.ExecuteFeedCommand(ctx, c.layout.Load().table, shardNumber, arguments...)
+	if reply.Kind == resp.KindError {
+		return Reply{}, &ServerError{Message: string(reply.Bytes)}
+	}
+	return reply, err
+}
+
+// FollowFeed iterates over the changes of the whole cluster after checkpoint, which it copies. The records of a shard arrive in order
+// and without gaps, as do those of a key that moves between shards. An idle shard yields an empty batch twice a second. It waits
+// for unavailable shards. The iteration ends with an error, such as that of ctx, ErrFeedTrimmed or ErrFeedHistory.
 func (c *Client) FollowFeed(ctx context.Context, checkpoint FeedCheckpoint) iter.Seq2[FeedBatch, error] {
 	return c.followFeed(ctx, maps.Clone(checkpoint))
 }
@@ -85,22 +119,24 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer readers.Wait()
 		defer cancel(nil)
-		batches, isFollowed := make(chan FeedBatch), map[int]bool{}
-		followShard := func(number int) {
-			if reader := (feedReader{client: c, shardNumber: number, format: "JSON"}); !isFollowed[number] {
-				isFollowed[number] = true
-				readers.Go(func() { cancel(reader.sendBatches(ctx, cmp.Or(checkpoint[number], FeedBeginning), batches)) })
+		batches, order := make(chan FeedBatch), &feedOrder{}
+		sendBatch := func(batch FeedBatch) bool {
+			select {
+			case batches <- batch:
+				return true
+			case <-ctx.Done():
+				return false
 			}
 		}
-		for followed, ticks := (*layout)(nil), time.Tick(feedReportInterval); ; {
-			if current := c.layout.Load(); current != followed {
-				followed = current
-				for _, shard := range current.shards {
-					followShard(shard.number)
-				}
-			}
+		followShard := func(number int) {
+			reader := feedReader{client: c, shardNumber: number, format: "JSON"}
+			readers.Go(func() {
+				cancel(reader.sendBatches(ctx, cmp.Or(checkpoint[number], FeedBeginning), func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendBatch) }))
+			})
+		}
+		readers.Go(func() { cancel(c.discoverFeeds(ctx, order, followShard)) })
+		for {
 			select {
-			case <-ticks:
 			case batch := <-batches:
 				if !yield(batch, nil) {
 					return
@@ -113,6 +149,23 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 	}
 }
 
+// discoverFeeds calls followShard once for each present and future feed.
+func (c *Client) discoverFeeds(ctx context.Context, order *feedOrder, followShard func(number int)) error {
+	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, feedReportInterval) {
+		startTime := time.Now()
+		feedCount, err := c.CountFeeds(ctx)
+		if err != nil {
+			return fmt.Errorf("list the feeds: %w", err)
+		}
+		order.runLocked(func() {
+			for order.listTime = startTime; len(order.shards) < feedCount; order.shards = append(order.shards, feedProgress{}) {
+				followShard(len(order.shards))
+			}
+		})
+	}
+	return ctx.Err()
+}
+
 // feedReader reads the feed of one shard.
 type feedReader struct {
 	client      *Client
@@ -120,8 +173,8 @@ type feedReader struct {
 	format      string
 }
 
-// sendBatches polls the feed until an error that no retry resolves.
-func (r *feedReader) sendBatches(ctx context.Context, cursor string, batches chan<- FeedBatch) error {
+// sendBatches polls the feed until send returns false, or until an error that no retry resolves.
+func (r *feedReader) sendBatches(ctx context.Context, cursor string, send func(FeedBatch) bool) error {
 	var sendTime time.Time
 	for interval := minFeedInterval; ; {
 		batch, err := r.readBatch(ctx, cursor)
@@ -138,11 +191,10 @@ func (r *feedReader) sendBatches(ctx context.Context, cursor string, batches cha
 			interval = min(max(2*interval, minFeedInterval), maxFeedInterval)
 		}
 		if err == nil && (len(batch.Entries) > 0 || time.Since(sendTime) >= feedReportInterval) {
-			select {
-			case batches <- batch:
-				cursor, sendTime = batch.Cursor, time.Now()
-			case <-ctx.Done():
+			if !send(batch) {
+				return nil
 			}
+			cursor, sendTime = batch.Cursor, time.Now()
 		}
 		select {
 		case <-time.After(interval):
@@ -154,31 +206,37 @@ func (r *feedReader) sendBatches(ctx context.Context, cursor string, batches cha
 
 func isFeedUnavailable(err error) bool {
 	if refusal, isReply := errors.AsType[*ServerError](err); isReply && !errors.Is(err, ErrRetryTimeout) {
-		return strings.Contains(refusal.Message, "feature version")
+		// The node may run an earlier release, or have yet to learn of a new shard.
+		return strings.Contains(refusal.Message, "feature version") || strings.Contains(refusal.Message, "unknown command") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
 	}
 	return !errors.Is(err, ErrClosed)
 }
 
-func (r *feedReader) readBatch(ctx context.Context, cursor string) (FeedBatch, error) {
-	current, startTime := r.client.layout.Load(), time.Now()
-	for index, shard := range current.shards {
-		if shard.number != r.shardNumber {
-			continue
-		}
-		key := feedstream.FormatKey(r.client.tracker.GetIncarnation(), shard.number, current.table.Shards[index].ProbeKey)
-		reply, err := readShard(ctx, shard, routing.Scan, "FEEDREAD", key, cursor, feedPageLimit, r.format)
-		if err != nil {
-			return FeedBatch{}, err
-		}
-		batch := FeedBatch{Shard: shard.number, Cursor: string(reply.PopElement().Bytes)}
-		if batch.Cursor == string(reply.PopElement().Bytes) {
-			batch.CompleteTime = startTime
-		}
-		for entries := reply.PopElement(); entries.Count > 0; {
-			entry := entries.PopElement()
-			batch.Entries = append(batch.Entries, FeedEntry{ID: string(entry.PopElement().Bytes), Data: entry.PopElement().Bytes})
-		}
-		return batch, nil
+// readPage uses the shard's router if it has one.
+func (r *feedReader) readPage(ctx context.Context, cursor string) (Reply, error) {
+	listArguments := func(tag string) []string {
+		return []string{"FEEDREAD", feedstream.FormatKey(r.client.tracker.GetIncarnation(), r.shardNumber, tag), cursor, feedPageLimit, r.format}
 	}
-	return FeedBatch{}, fmt.Errorf("shard %d owns no slot", r.shardNumber)
+	current := r.client.layout.Load()
+	if index := slices.IndexFunc(current.shards, func(s *shard) bool { return s.number == r.shardNumber }); index >= 0 {
+		return readShard(ctx, current.shards[index], routing.Scan, listArguments(current.table.Shards[index].ProbeKey)...)
+	}
+	return r.client.executeFeedCommand(ctx, r.shardNumber, listArguments("0")...)
+}
+
+func (r *feedReader) readBatch(ctx context.Context, cursor string) (FeedBatch, error) {
+	startTime := time.Now()
+	reply, err := r.readPage(ctx, cursor)
+	if err != nil {
+		return FeedBatch{}, err
+	}
+	batch := FeedBatch{Shard: r.shardNumber, Cursor: string(reply.PopElement().Bytes)}
+	if batch.Cursor == string(reply.PopElement().Bytes) {
+		batch.CompleteTime = startTime
+	}
+	for entries := reply.PopElement(); entries.Count > 0; {
+		entry := entries.PopElement()
+		batch.Entries = append(batch.Entries, FeedEntry{ID: string(entry.PopElement().Bytes), Data: entry.PopElement().Bytes})
+	}
+	return batch, nil
 }

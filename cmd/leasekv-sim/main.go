@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"syscall"
 	"time"
@@ -30,10 +29,7 @@ const (
 )
 
 func main() {
-	// Runs allocate quickly and keep little, so the default would collect garbage constantly.
-	const heapSizePerWorker = 32 << 20
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+4) * heapSizePerWorker)
+	sim.TuneCollector()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()

@@ -33,6 +33,7 @@ Every machine must run leasekv machine of this release. Running adopt again resu
 			if err != nil {
 				return err
 			}
+			defer reportGroupFailures(ctx, command.ErrOrStderr(), client)()
 			store, err := reconciler.AdoptCluster(ctx, client, reconciler.AdoptionOptions{})
 			if err != nil {
 				return err
@@ -63,10 +64,11 @@ func describeGroup(document *configuration.Document) string {
 }
 
 // adoptNewCluster follows an init or restore. It returns nil for nodes that run without a supervisor.
-func adoptNewCluster(ctx context.Context, client *adminclient.Client) (*adminclient.DocumentStore, error) {
+func adoptNewCluster(ctx context.Context, command *cobra.Command, client *adminclient.Client) (*adminclient.DocumentStore, error) {
 	if !reconciler.IsAdoptionAutomatic() {
 		return nil, nil
 	}
+	defer reportGroupFailures(ctx, command.ErrOrStderr(), client)()
 	store, err := reconciler.AdoptCluster(ctx, client.WithIncarnation(0), reconciler.AdoptionOptions{IsNewCluster: true})
 	if errors.Is(err, reconciler.ErrUnsupervised) {
 		return nil, nil

@@ -93,14 +93,18 @@ func (p *feedPrinter) runFeed(ctx context.Context) error {
 
 func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client) error {
 	startTime, completeShards := time.Now(), map[int]bool{}
+	feedCount, err := store.CountFeeds(ctx)
+	if err != nil {
+		return err
+	}
 	for batch, err := range store.FollowFeed(ctx, p.checkpoint.Cursors) {
 		if err == nil {
 			err = p.printBatch(&batch)
 		}
-		if batch.CompleteTime.After(startTime) {
+		if batch.CompleteTime.After(startTime) && batch.Shard < feedCount {
 			completeShards[batch.Shard] = true
 		}
-		if err != nil || p.exitsAtEnd && len(completeShards) >= store.CountShards() {
+		if err != nil || p.exitsAtEnd && len(completeShards) >= feedCount {
 			return err
 		}
 	}

@@ -56,6 +56,7 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 		"restore and restore": {restore, restore},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			d := newDeployment(t)
 			cluster, machines := d.client.GetCluster(), d.startMachinesByName()
 			foreignNode := cluster.GetShardNodes(0)[2]

@@ -11,9 +11,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
-func TestNodeKeepsNoIdentityFileInItsDataDirectory(t *testing.T) {
+// checkIdentityInDataDirectory expects the refusal of an explicit directory, and a start with warning for the default one.
+func checkIdentityInDataDirectory(t *testing.T, startMessage, warning string, arguments ...string) {
 	directory := t.TempDir()
-	arguments := []string{"node", "--id=1", "--config", newDeployment(t).clusterFile, "--data-dir", directory}
+	arguments = append(arguments, "--config", newDeployment(t).clusterFile, "--data-dir", directory)
 	output := testcluster.RequireFailure(t, append(arguments, "--identity-dir", filepath.Join(directory, "identity"))...)
 	testcluster.RequireSubstrings(t, output, "--identity-dir", "inside the data directory")
 
@@ -22,6 +23,14 @@ func TestNodeKeepsNoIdentityFileInItsDataDirectory(t *testing.T) {
 	process, err := supervisor.StartCommand(command)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, process.Stop()) })
-	testcluster.WaitForOutput(t, process, "node started")
-	require.Contains(t, process.GetOutput(), "the machine has no identity file")
+	testcluster.WaitForOutput(t, process, startMessage)
+	require.Contains(t, process.GetOutput(), warning)
+}
+
+func TestNodeKeepsNoIdentityFileInItsDataDirectory(t *testing.T) {
+	checkIdentityInDataDirectory(t, "node started", "the machine has no identity file", "node", "--id=1")
+}
+
+func TestMachineReportsAnIdentityFileInItsDataDirectory(t *testing.T) {
+	checkIdentityInDataDirectory(t, "ready: machine", "the identity file cannot reveal", "machine", "--name=a")
 }

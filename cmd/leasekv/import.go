@@ -65,7 +65,7 @@ ttl_seconds or expires_at. Stop the writers of a Redis source first; use rediss:
 	flags.StringVar(&f.redis.AuthorityFile, "source-ca", "", "PEM `FILE` of the source's authorities (default: the system's)")
 	flags.StringVar(&f.redis.CertificateFile, "source-cert", "", "PEM `FILE` of a client certificate for the source")
 	flags.StringVar(&f.redis.KeyFile, "source-key", "", "PEM `FILE` of its key")
-	flags.BoolVar(&f.redis.SkipsUnsupported, "skip-unsupported", false, "skip the source's keys that are not strings or exceed a limit")
+	flags.BoolVar(&f.redis.SkipsUnsupported, "skip-unsupported", false, "skip the source's keys that are neither strings nor hashes, or exceed a limit")
 	flags = command.Flags()
 	f.registerFlags(flags)
 	flags.AddFlagSet(&f.csvFlags)

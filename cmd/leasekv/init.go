@@ -49,7 +49,7 @@ incarnation to a file that has none.`,
 			}
 			// A cluster whose members have changed may have delayed steps, which only leasekv adopt voids.
 			if shardCount > 0 || cluster.SumRevisions() == 0 {
-				if _, err := adoptNewCluster(ctx, client); err != nil && shardCount > 0 {
+				if _, err := adoptNewCluster(ctx, command, client); err != nil && shardCount > 0 {
 					return err
 				} else if err != nil {
 					command.PrintErrln(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
@@ -23,6 +24,21 @@ func cancelOnReload(ctx context.Context) context.Context {
 		cancel(supervisor.ErrReload)
 	}()
 	return ctx
+}
+
+// checkIdentityDirectory refuses an --identity-dir that would be rolled back with the data. As in runNodeWithIdentity, the
+// default causes only a warning, because a user whose home directory holds the data must start after an upgrade.
+func checkIdentityDirectory(command *cobra.Command, options supervisor.Options) error {
+	path, err := identityfile.GetPath(options.IdentityDirectory, "", "")
+	if err != nil || options.IdentityDirectory == identityfile.NoDirectory {
+		return nil //nolint:nilerr // The nodes report a missing home directory.
+	}
+	if err = checkOutsideDirectory(path.GetDirectory(), string(options.Directory)); err != nil && options.IdentityDirectory != "" {
+		return fmt.Errorf("--identity-dir: %w", err)
+	} else if err != nil {
+		newLogger(command).Warn("the identity file cannot reveal an outdated or unmounted data volume: set --identity-dir", "cause", err)
+	}
+	return nil
 }
 
 func newMachineCommand() *cobra.Command {
@@ -48,6 +64,9 @@ On SIGUSR2 it stops its nodes and executes the installed binary, while its gatew
 				fmt.Fprintf(command.OutOrStdout(), supervisor.ReadyPrefix+": machine %s runs %d nodes\n", name, len(cluster.GetMachineNodes(name)))
 			}
 			if err := completeSupervisorOptions(command, &options); err != nil {
+				return err
+			}
+			if err := checkIdentityDirectory(command, options); err != nil {
 				return err
 			}
 			ctx := cancelOnReload(command.Context())

@@ -50,6 +50,14 @@ func TestSupervisorExposesTheDirectoriesOfAnEarlierInitAfterAReboot(t *testing.T
 	waitForMachineSuspension(t, cluster.Admin)
 	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location, "--force"), "does not match the other shards")
 	require.NoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), cluster.Topology.Format(), 0o600))
+	// --data-dir also reads the stored document, which has the second incarnation until the supervisor has polled its nodes.
+	testcluster.WaitUntil(t, func() error {
+		document, err := cluster.Directory.GetDocumentCache().LoadDocument()
+		if document != nil {
+			return fmt.Errorf("expected no stored document, actual one of incarnation %v", document.Incarnation)
+		}
+		return err
+	})
 	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST")
 	requireKey(t, cluster.Admin, 0, "earlier")
 }

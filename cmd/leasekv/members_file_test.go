@@ -48,6 +48,7 @@ func rebuildTruncatedFile(t *testing.T, path string) {
 func TestSupervisorThatOutlastsAnInitDiscardsTheEarlierLayouts(t *testing.T) {
 	for name, shard := range map[string]int{"first node in an unchanged shard": 1, "first node below an earlier revision": 0} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			d := newDeployment(t)
 			original, machines := d.client.GetCluster(), d.startMachinesByName()
 			addNode := func(shard int) {

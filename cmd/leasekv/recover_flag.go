@@ -12,7 +12,7 @@ import (
 var recoveryIDPattern = regexp.MustCompile(`^[[:alnum:]][[:graph:]]{0,127}$`)
 
 func registerRecoverFlag(flags *pflag.FlagSet, recoveryID *string) {
-	const usage = "catch up before voting, once for each `ID`; required with a new ID, such as the date and time, after each rollback or copy of the volume"
+	const usage = "catch up before voting, once for each `ID`; after each rollback or copy of the volume, give a new ID or run leasekv mark-restored"
 	flags.Var((*recoveryIDValue)(recoveryID), "recover", usage)
 }
 

@@ -26,7 +26,9 @@ func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.Docu
 	if !isForced {
 		return store, errors.New("recovery is needed for the configuration group; nothing was modified: add --force to proceed")
 	}
+	stopReports := reportGroupFailures(ctx, output, store.GetClient())
 	recovered, err := recovery.StartEpoch(ctx)
+	stopReports()
 	if err != nil {
 		return store, err
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
-// TestReplacedLogCanBeBroughtBack follows "Undoing a restore or recover" in docs/backup.md.
+// TestReplacedLogCanBeBroughtBack follows "Undoing a restore or recover" in docs/repair.md.
 func TestReplacedLogCanBeBroughtBack(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	location, nodes := "--data-dir="+string(cluster.Directory), cluster.Topology.GetShardNodes(0)
@@ -58,9 +58,10 @@ func TestReplacedLogCanBeBroughtBack(t *testing.T) {
 	waitUntilHealthy(t, cluster.Admin)
 }
 
-// TestWritesOfRemovedNodesCanBeBroughtBack follows "Undoing a removal by recover" in docs/backup.md.
+// TestWritesOfRemovedNodesCanBeBroughtBack follows "Undoing a removal by recover" in docs/repair.md.
 func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
 	t.Run("removed nodes have restarted", func(t *testing.T) {
+		t.Parallel()
 		checkUndoneRemoval(t, false, func(d *deployment, machines map[string]*supervisor.Process) {
 			for _, name := range []string{"b", "c"} {
 				machines[name] = d.startMachine(name)
@@ -73,6 +74,7 @@ func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
 	})
 	for name, isReplacementDown := range map[string]bool{"survivor was replaced": false, "replacement of the survivor is down": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			checkUndoneRemoval(t, isReplacementDown, func(d *deployment, machines map[string]*supervisor.Process) {
 				machines["d"] = d.startMachine("d", "--join")
 				d.runCommand("member", "move", "--from=a", "d=127.0.0.1", d.formatSparePortFlag())

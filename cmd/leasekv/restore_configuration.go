@@ -25,7 +25,7 @@ func isWhollyRestored(ctx context.Context, client *adminclient.Client) bool {
 // restoreConfiguration starts the group of a restored cluster. If the backup is of the same cluster_id, the cluster also gets
 // the settings that a command had changed, and the users, unless the operator's are newer or the operator would lose access.
 func restoreConfiguration(ctx context.Context, command *cobra.Command, client *adminclient.Client, encoded []byte) error {
-	store, err := adoptNewCluster(ctx, client)
+	store, err := adoptNewCluster(ctx, command, client)
 	if store == nil || encoded == nil {
 		return err
 	}
@@ -54,8 +54,9 @@ func restoreUsers(ctx context.Context, command *cobra.Command, client *adminclie
 	if err != nil || restored == present || restored.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) != security.RoleAdmin {
 		return err
 	}
-	return editClusterUsers(ctx, command, client, func(users *security.Users) error {
+	_, err = editClusterUsers(ctx, command, client, func(users *security.Users) error {
 		*users = *restored
 		return nil
 	})
+	return err
 }

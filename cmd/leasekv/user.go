@@ -23,7 +23,8 @@ func newUserCommand() *cobra.Command {
 		Short: "Manage the users of a cluster",
 		Long: `Change the users on all nodes and gateways. The roles are read-only, feed, read-write and admin.
 Secrets are generated, and written to NAME.secret in the security directory, beside users.toml.
-Before init or adopt, or with --offline, only that file changes: copy it to each machine.`,
+Before init or adopt, or with --offline, only that file changes: copy it to each machine.
+remove, revoke-previous, set-role and set-rules exit with 1 if a machine has not confirmed the stored change.`,
 	}
 	command.PersistentFlags().Bool("offline", false, "use only this host's users.toml, as after the loss of every admin secret")
 	type directory = security.Directory
@@ -62,15 +63,20 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 			return err
 		}
 		secretFile := directory.GetSecretFile(arguments[0])
+		var outdatedMachines []string
 		if client != nil {
-			err = keepSecretOnFailure(secretFile, func() error {
-				return editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
+			err = keepSecretOnFailure(secretFile, func() (err error) {
+				outdatedMachines, err = editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
+				return err
 			})
 		} else if err = directory.EditUsers(edit(directory, arguments[0], role)); err == nil {
 			printWrittenFiles(command, directory.GetUsersFile())
 		}
 		if err == nil && writesSecret {
 			printWrittenFiles(command, secretFile)
+		} else if err == nil && len(outdatedMachines) > 0 { // Each edit that writes no secret can withdraw access.
+			return fmt.Errorf("the change is stored, but user %q may keep its previous access on the unconfirmed machines (%s): make sure that they are stopped, or reconnect them",
+				arguments[0], strings.Join(outdatedMachines, ", "))
 		}
 		return err
 	})
@@ -107,10 +113,10 @@ func keepSecretOnFailure(secretFile string, change func() error) error {
 		vfs.ReplaceFile(unconfirmedFile, current, 0o600), vfs.ReplaceFile(secretFile, previous, 0o600))
 }
 
-func editClusterUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, edit security.UserEdit) error {
+func editClusterUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, edit security.UserEdit) (outdatedMachines []string, err error) {
 	users, outdatedMachines, err := client.EditUsers(ctx, edit)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fmt.Fprintln(command.OutOrStdout(), "stored the users in the cluster")
 	if len(outdatedMachines) > 0 {
@@ -120,7 +126,7 @@ func editClusterUsers(ctx context.Context, command *cobra.Command, client *admin
 	if err = directory.SaveUsers(users); err == nil {
 		printWrittenFiles(command, directory.GetUsersFile())
 	}
-	return err
+	return outdatedMachines, err
 }
 
 func newUserListCommand() *cobra.Command {

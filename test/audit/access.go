@@ -46,7 +46,7 @@ func checkRoles(g *group) {
 	}
 	// The checks of the account would also report a write that is refused but executed.
 	for _, request := range [][]any{{"SET", key, 0}, {"DEL", key}, {"EXPIRE", key, 0}, {"DEBIT", key, 1, user}, {"FCALL", "credit", 1, key, 1, user}} {
-		g.err = errors.Join(g.err, g.resolveRequests(g.ctx, client, [][]any{request}, func(_ int, reply *redis.Cmd) {
+		g.err = errors.Join(g.err, g.resolveRequests(g.ctx, newRedisSender(clusterPath, client), [][]any{request}, func(_ int, reply *redis.Cmd) {
 			if g.report.addEvidence(promiseAccess, 1); formatReply(reply) != "NOPERM" {
 				g.report.addViolation(promiseAccess, "expected NOPERM for a read-only user, actual %v", reply)
 			}

@@ -10,10 +10,17 @@ import (
 func getShortOptions(t *testing.T) options {
 	o := defaultOptions
 	o.tempDirectory, o.shardCount, o.readRate, o.writeRate, o.duration, o.resumeTimeoutCount = t.TempDir(), 3, 1500, 300, 0, 20
+	o.part = shardsPart
 	return o
 }
 
 func TestShortAuditPasses(t *testing.T) { requireAuditPass(t, getShortOptions(t)) }
+
+func TestShortAuditOfMachinesPasses(t *testing.T) {
+	o := getShortOptions(t)
+	o.part, o.shardCount, o.scenario = machinesPart, 1, "power-loss,hot-moves"
+	requireAuditPass(t, o)
+}
 
 func TestTimeLimitOfResumption(t *testing.T) {
 	if os.Getenv("LEASEKV_TEST_TIME_LIMITS") != "1" {

@@ -76,8 +76,8 @@ func checkAccounts(record *shardRecord, result *report) (readCount int) {
 			// In an incomplete run, the debit of an unknown version may have had no reply.
 			isUnresolved := lifetime.start == never && record.finalRead == nil
 			if lifetime.end < batch.start || lifetime.start > batch.end && !isUnresolved {
-				result.addViolation(promiseFreshness, "%s: a read during %v from node %d returned version %d, whose lifetime is within %v",
-					record.keys[o.account], batch.span, batch.node, o.version, lifetime)
+				result.addViolation(promiseFreshness, "%s: a read during %v by %s from node %d returned version %d, whose lifetime is within %v",
+					record.keys[o.account], batch.span, batch.path, batch.node, o.version, lifetime)
 			}
 		}
 	}
@@ -126,7 +126,9 @@ func checkBackup(record *shardRecord, bounds []versionBounds, result *report) {
 				record.keys[o.account], o.version, lifetime, common)
 			return
 		}
-		common = span{max(common.start, lifetime.start), min(common.end, lifetime.end)}
+		if !record.hasMovedKeys {
+			common = span{max(common.start, lifetime.start), min(common.end, lifetime.end)}
+		}
 	}
 	result.addEvidence(promiseBackup, len(record.keys))
 }
@@ -185,8 +187,8 @@ func checkResumption(record *shardRecord, load span, limit time.Duration, result
 		leaderTimes = append(leaderTimes, min(d.end, load.end))
 	}
 	result.addEvidence(promiseResumption, len(record.outages)+len(record.exclusions))
-	checkGaps(record, "no leader answered", leaderTimes, load, limit, result)
-	return checkGaps(record, "no read was answered", readTimes, load, limit, result)
+	checkGaps(record, "no leader answered", leaderTimes, record.memoryShortages, load, limit, result)
+	return checkGaps(record, "no read was answered", readTimes, nil, load, limit, result)
 }
 
 // checkLeaseResumption applies limit to lease reads, because quorum reads would hide a leader that gets no lease.
@@ -198,11 +200,11 @@ func checkLeaseResumption(record *shardRecord, load span, limit time.Duration, r
 			answerTimes = append(answerTimes, d.end)
 		}
 	}
-	checkGaps(record, "no lease read was answered", answerTimes, load, limit, result)
+	checkGaps(record, "no lease read was answered", answerTimes, nil, load, limit, result)
 }
 
-func checkGaps(record *shardRecord, description string, answerTimes []instant, load span, limit time.Duration, result *report) (longestGap time.Duration) {
-	excused := slices.Concat(record.outages, []span{{load.end, load.end}})
+func checkGaps(record *shardRecord, description string, answerTimes []instant, excused []span, load span, limit time.Duration, result *report) (longestGap time.Duration) {
+	excused = slices.Concat(excused, record.outages, []span{{load.end, load.end}})
 	for _, answerTime := range answerTimes {
 		excused = append(excused, span{answerTime, answerTime})
 	}

@@ -33,22 +33,24 @@ func TestChecksReportEachViolation(t *testing.T) {
 		modify   func(*shardRecord)
 		expected []promise
 	}{
-		"valid":                   {func(*shardRecord) {}, nil},
-		"stale read":              {addRead(newRead(0, 21, 22, 0)), []promise{promiseFreshness}},
-		"read older than a read":  {addRead(newRead(0, 10, 11, 1)), []promise{promiseFreshness}},
-		"future read":             {addRead(newRead(0, 50, 51, 2)), []promise{promiseFreshness}},
-		"unknown version":         {addRead(newRead(0, 90, 91, 9)), []promise{promiseFreshness}},
-		"lost debit":              {func(r *shardRecord) { r.finalRead.observations[0].version = 1 }, []promise{promiseDurability}},
-		"extra debit":             {func(r *shardRecord) { r.finalRead.observations[0].version = 3 }, []promise{promiseSingleDebit}},
-		"different repetition":    {func(r *shardRecord) { r.repetitions[0].version = 2 }, []promise{promiseSingleDebit}},
-		"lease too long":          {addRead(newRead(1, 41, 42, 1)), []promise{promiseRefusal}},
-		"overlapping leases":      {func(r *shardRecord) { r.leaderReads = append(r.leaderReads, leaderRead{span{30, 30}, 2}) }, []promise{promiseSingleLease}},
-		"follower during a lease": {addRead(newRead(2, 30, 30, 1)), nil},
-		"long gap":                {func(r *shardRecord) { r.reads = r.reads[:3] }, []promise{promiseResumption}},
-		"only followers answer":   {func(r *shardRecord) { r.leaderReads = nil }, []promise{promiseResumption}},
-		"gap during an outage":    {func(r *shardRecord) { r.reads, r.outages = r.reads[:3], []span{{50, 70}} }, nil},
-		"old backup":              {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 0, 0)) }, []promise{promiseBackup}},
-		"inconsistent backup":     {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 1, 1)) }, []promise{promiseBackup}},
+		"valid":                        {func(*shardRecord) {}, nil},
+		"stale read":                   {addRead(newRead(0, 21, 22, 0)), []promise{promiseFreshness}},
+		"read older than a read":       {addRead(newRead(0, 10, 11, 1)), []promise{promiseFreshness}},
+		"future read":                  {addRead(newRead(0, 50, 51, 2)), []promise{promiseFreshness}},
+		"unknown version":              {addRead(newRead(0, 90, 91, 9)), []promise{promiseFreshness}},
+		"lost debit":                   {func(r *shardRecord) { r.finalRead.observations[0].version = 1 }, []promise{promiseDurability}},
+		"extra debit":                  {func(r *shardRecord) { r.finalRead.observations[0].version = 3 }, []promise{promiseSingleDebit}},
+		"different repetition":         {func(r *shardRecord) { r.repetitions[0].version = 2 }, []promise{promiseSingleDebit}},
+		"lease too long":               {addRead(newRead(1, 41, 42, 1)), []promise{promiseRefusal}},
+		"overlapping leases":           {func(r *shardRecord) { r.leaderReads = append(r.leaderReads, leaderRead{span{30, 30}, 2}) }, []promise{promiseSingleLease}},
+		"follower during a lease":      {addRead(newRead(2, 30, 30, 1)), nil},
+		"long gap":                     {func(r *shardRecord) { r.reads = r.reads[:3] }, []promise{promiseResumption}},
+		"no debit at the memory limit": {func(r *shardRecord) { r.leaderReads, r.memoryShortages = nil, []span{{25, 65}} }, nil},
+		"no read at the memory limit":  {func(r *shardRecord) { r.reads, r.memoryShortages = r.reads[:3], []span{{50, 70}} }, []promise{promiseResumption}},
+		"only followers answer":        {func(r *shardRecord) { r.leaderReads = nil }, []promise{promiseResumption}},
+		"gap during an outage":         {func(r *shardRecord) { r.reads, r.outages = r.reads[:3], []span{{50, 70}} }, nil},
+		"old backup":                   {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 0, 0)) }, []promise{promiseBackup}},
+		"inconsistent backup":          {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 1, 1)) }, []promise{promiseBackup}},
 	} {
 		record, result := newValidRecord(), newReport()
 		test.modify(record)
@@ -99,10 +101,35 @@ func TestKeyspaceChecksReportEachViolation(t *testing.T) {
 		"early expiry":         {func(r *report) { checkExpiry("a", 10, 9, r) }, []promise{promiseExpiry}},
 		"complete scan":        {func(r *report) { checkScan(returnedKeys, []string{"a"}, []string{"b"}, r) }, nil},
 		"omitted key":          {func(r *report) { checkScan(returnedKeys, []string{"a", "b"}, nil, r) }, []promise{promiseScan}},
+		"count within bounds":  {func(r *report) { checkKeyCount(gatewayPath, 5, 5, 5, r) }, nil},
+		"slot counted twice":   {func(r *report) { checkKeyCount(gatewayPath, 6, 4, 5, r) }, []promise{promiseKeyCount}},
+		"slot omitted":         {func(r *report) { checkKeyCount(gatewayPath, 3, 4, 5, r) }, []promise{promiseKeyCount}},
+		"cards add up":         {func(r *report) { checkCardSum(newReply([]any{"1", "2", "3"}), r) }, nil},
+		"half of a payment":    {func(r *report) { checkCardSum(newReply([]any{"1", "2", "4"}), r) }, []promise{promiseConservation}},
 		"key after its expiry": {func(r *report) { checkScan(returnedKeys, nil, []string{"a"}, r) }, []promise{promiseExpiry}},
 	} {
 		result := newReport()
 		test.check(result)
+		assertViolations(t, name, test.expected, result)
+	}
+}
+
+func TestCounterCheckReportsEachViolation(t *testing.T) {
+	first := decrement{span{10, 20}, 1, "DEBIT"}
+	for name, test := range map[string]struct {
+		second       decrement
+		finalVersion int32
+		expected     []promise
+	}{
+		"valid":                    {decrement{span{30, 40}, 2, "EVAL"}, 2, nil},
+		"uncertain and executed":   {decrement{span{30, 40}, 3, "EVAL"}, 3, nil},
+		"lost update":              {decrement{span{15, 40}, 1, "EVAL"}, 2, []promise{promiseIsolation}},
+		"against the real time":    {decrement{span{0, 5}, 2, "EXEC"}, 2, []promise{promiseIsolation}},
+		"lost at the end":          {decrement{span{30, 40}, 2, "EVAL"}, 1, []promise{promiseIsolation}},
+		"uncertain executed twice": {decrement{span{30, 40}, 2, "EVAL"}, 4, []promise{promiseIsolation}},
+	} {
+		result := newReport()
+		checkCounter(&counterRecord{decrements: []decrement{first, test.second}, uncertainCount: 1, finalVersion: test.finalVersion}, result)
 		assertViolations(t, name, test.expected, result)
 	}
 }

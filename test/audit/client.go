@@ -19,20 +19,27 @@ const (
 	retryInterval  = 100 * time.Millisecond
 )
 
-const connectionErrorClass = "connection error"
+const connectionErrorClass, memoryErrorClass = "connection error", "OOM"
 
 func init() { logging.Disable() }
 
-func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
-	var addresses []string
-	for _, member := range shards[0].Members {
+func listAddresses(shard shardStatus) (addresses []string) {
+	for _, member := range shard.Members {
 		addresses = append(addresses, member.Address)
 	}
-	return redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: addresses, TLSConfig: c.tlsConfig, Username: c.user, Password: c.secret,
+	return addresses
+}
+
+func (c *cluster) getClusterOptions(shards []shardStatus) *redis.ClusterOptions {
+	return &redis.ClusterOptions{
+		Addrs: listAddresses(shards[0]), TLSConfig: c.tlsConfig, Username: c.user, Password: c.secret,
 		DialTimeout: attemptTimeout, DialerRetries: 1, ReadTimeout: attemptTimeout,
 		ContextTimeoutEnabled: true, ClusterStateReloadInterval: time.Second,
-	})
+	}
+}
+
+func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
+	return redis.NewClusterClient(c.getClusterOptions(shards))
 }
 
 // getNodeOptions configures a client that sends each request once, to one node.
@@ -50,7 +57,15 @@ func classifyError(err error, isWrite bool) (class string, isRetryable bool) {
 		return connectionErrorClass, true
 	}
 	class, _, _ = strings.Cut(reply.Error(), " ")
-	return class, slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, class) || isWrite && class == "UNCERTAIN"
+	return class, slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, class) || isWrite && (class == "UNCERTAIN" || class == memoryErrorClass)
+}
+
+func isRetryableReply(reply *redis.Cmd) bool {
+	if reply.Err() == nil {
+		return false
+	}
+	_, isRetryable := classifyError(reply.Err(), !slices.Contains([]string{"get", "mget", "ttl", "balance", "dbsize"}, reply.Name()))
+	return isRetryable
 }
 
 func sendPipeline(ctx context.Context, client redis.Cmdable, requests [][]any) []*redis.Cmd {
@@ -76,7 +91,7 @@ func sendPipeline(ctx context.Context, client redis.Cmdable, requests [][]any) [
 }
 
 // resolveRequests resends each idempotent request until it has a final reply, and passes that to handleReply.
-func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, requests [][]any, handleReply func(index int, reply *redis.Cmd)) error {
+func (a *audit) resolveRequests(ctx context.Context, s sender, requests [][]any, handleReply func(index int, reply *redis.Cmd)) error {
 	pendingIndexes := make([]int, len(requests))
 	for i := range pendingIndexes {
 		pendingIndexes[i] = i
@@ -85,13 +100,12 @@ func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, reque
 		var retryIndexes []int
 		var retryRequests [][]any
 		var lastErr error
-		for i, reply := range sendPipeline(ctx, client, requests) {
-			if err := reply.Err(); err != nil {
-				if class, isRetryable := classifyError(err, !slices.Contains([]string{"get", "mget", "ttl", "balance"}, reply.Name())); isRetryable {
-					a.report.countError("resent after " + class)
-					retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), err
-					continue
-				}
+		for i, reply := range s.sendPipeline(ctx, requests) {
+			if isRetryableReply(reply) {
+				class, _ := classifyError(reply.Err(), false)
+				a.report.countError(fmt.Sprintf("%s resent after %s", s.path, class))
+				retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), reply.Err()
+				continue
 			}
 			handleReply(pendingIndexes[i], reply)
 		}
@@ -99,7 +113,7 @@ func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, reque
 			return nil
 		}
 		if time.Now().After(deadline) || !sleepFor(ctx, retryInterval) {
-			return fmt.Errorf("%.100v has no final reply: %w", fmt.Sprint(requests[0]), lastErr)
+			return fmt.Errorf("%.100v of %s has no final reply: %w", fmt.Sprint(requests[0]), s.path, lastErr)
 		}
 	}
 }
@@ -116,15 +130,22 @@ func parseBalance(reply *redis.Cmd) (int32, error) {
 
 // parseDebit returns the version in the reply to an approved DEBIT.
 func parseDebit(reply *redis.Cmd) (int32, error) {
+	if reply.Err() != nil {
+		return 0, reply.Err()
+	}
 	values, err := reply.Int64Slice()
 	if err != nil || len(values) != 2 || values[0] != 1 || values[1] < 0 || values[1] >= initialBalance {
-		return 0, fmt.Errorf("expected an approval, actual %v", reply)
+		return 0, errorReply(fmt.Sprint("ERR expected an approval, actual ", reply))
 	}
 	return int32(initialBalance - values[1]), nil
 }
 
-// computeShard returns the shard of a key without a hash tag, from the CRC16 of Redis Cluster.
 func computeShard(key string, shardCount int) int {
+	return ((computeSlot(key)+1)*shardCount - 1) / 16384
+}
+
+// computeSlot returns the slot of a key without a hash tag, from the CRC16 of Redis Cluster.
+func computeSlot(key string) int {
 	var checksum uint16
 	for _, character := range []byte(key) {
 		checksum ^= uint16(character) << 8
@@ -132,5 +153,5 @@ func computeShard(key string, shardCount int) int {
 			checksum = checksum<<1 ^ 0x1021*(checksum>>15)
 		}
 	}
-	return ((int(checksum%16384)+1)*shardCount - 1) / 16384
+	return int(checksum % 16384)
 }

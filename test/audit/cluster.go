@@ -58,11 +58,23 @@ func (s shardStatus) isHealthy() bool {
 	})
 }
 
-// cluster is one leasekv local process with TLS and faults enabled, or an external cluster without a supervisor.
+type clusterStatus struct {
+	Shards   []shardStatus
+	Machines []struct {
+		Gateway *struct {
+			Address string
+			Report  *struct{ Counters map[string]int }
+		}
+	}
+	ConfigurationGroup struct {
+		LeaderMachine string `json:"leader_machine"`
+	} `json:"configuration_group"`
+}
+
+// cluster has TLS. Only a cluster of leasekv local has a supervisor of its own.
 type cluster struct {
 	binary, directory string
-	supervisor        *exec.Cmd
-	exited            chan struct{}
+	supervisor        *supervisor
 	tlsConfig         *tls.Config
 	user, secret      string
 	// locationFlags tell a leasekv command where the cluster is.
@@ -101,13 +113,20 @@ search:
 	return 0, fmt.Errorf("found no %d consecutive free ports", portCount)
 }
 
+// getPortCount covers the nodes, the configuration group and the gateways.
+func getPortCount(shardCount int) int { return 4*replicaCount*shardCount + 60 }
+
+func (o options) selectBasePort(shardCount int) (int, error) {
+	if o.basePort != 0 {
+		return o.basePort, nil
+	}
+	return findBasePort(getPortCount(shardCount))
+}
+
 func createCluster(ctx context.Context, o options, directory string, shardCount int) (*cluster, error) {
-	basePort := o.basePort
-	var err error
-	if basePort == 0 {
-		if basePort, err = findBasePort(4*replicaCount*shardCount + 16); err != nil {
-			return nil, err
-		}
+	basePort, err := o.selectBasePort(shardCount)
+	if err != nil {
+		return nil, err
 	}
 	c := &cluster{binary: o.binary, directory: directory, user: adminUser, locationFlags: []string{"--data-dir", directory}}
 	err = c.startSupervisor(ctx, nil, "--tls", "--profile", o.profile, "--read-mode", o.readMode,
@@ -122,41 +141,16 @@ func createCluster(ctx context.Context, o options, directory string, shardCount 
 	return c, nil
 }
 
-// startSupervisor runs leasekv local, and returns once it has printed its ready line.
+// startSupervisor runs leasekv local.
 func (c *cluster) startSupervisor(ctx context.Context, environment []string, flags ...string) error {
-	output, err := os.Create(c.directory + ".log")
-	if err != nil {
-		return err
-	}
-	defer output.Close()
-	supervisor := exec.Command(c.binary, append([]string{"local", "--enable-faults", "--data-dir", c.directory}, flags...)...)
-	supervisor.Env = append(os.Environ(), environment...)
-	supervisor.Stdout, supervisor.Stderr = output, output
-	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := supervisor.Start(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	exited := make(chan struct{})
-	c.supervisor, c.exited = supervisor, exited
-	go func() {
-		cancel(errors.Join(errors.New("leasekv local exited"), supervisor.Wait()))
-		close(exited)
-	}()
-	err = waitUntil(ctx, "the ready line in "+output.Name(), func() bool {
-		text, _ := os.ReadFile(output.Name())
-		return bytes.Contains(append([]byte("\n"), text...), []byte("\nready"))
-	})
-	if err != nil {
-		c.stopSupervisor()
+	s, err := startSupervisor(ctx, c.directory+".log", environment, c.binary, append([]string{"local", "--enable-faults", "--data-dir", c.directory}, flags...)...)
+	if s != nil {
+		c.supervisor = s
 	}
 	return err
 }
 
-func (c *cluster) stopSupervisor() {
-	_ = c.supervisor.Process.Signal(syscall.SIGTERM) // It fails only if the process has exited.
-	<-c.exited
-}
+func (c *cluster) stopSupervisor() { c.supervisor.stopProcess(syscall.SIGTERM) }
 
 func (c *cluster) loadCredentials() error {
 	authority, authorityErr := os.ReadFile(filepath.Join(c.directory, "security", "ca.pem"))
@@ -170,7 +164,7 @@ func (c *cluster) loadCredentials() error {
 // runCommand runs a leasekv command on this cluster, and returns its standard output, also on an error.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.binary, slices.Concat(arguments, c.locationFlags)...)
-	command.Env = append(os.Environ(), "LEASEKV_USER="+c.user)
+	command.Env = append(os.Environ(), "LEASEKV_USER="+c.user, "LEASEKV_SLOT_MOVES=1")
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()
@@ -181,27 +175,25 @@ func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, 
 }
 
 // getStatus ignores the exit status 1 with which leasekv status reports a shard that is not serving.
-func (c *cluster) getStatus(ctx context.Context) ([]shardStatus, error) {
-	var status struct{ Shards []shardStatus }
+func (c *cluster) getStatus(ctx context.Context) (status clusterStatus, err error) {
 	output, commandErr := c.runCommand(ctx, "status", "--json")
 	if err := json.Unmarshal(output, &status); err != nil {
-		return nil, errors.Join(commandErr, err)
+		return status, errors.Join(commandErr, err)
 	}
-	return status.Shards, nil
+	return status, nil
 }
 
 // waitUntilHealthy returns the first status in which every member is a caught-up voter of a serving shard.
-func (c *cluster) waitUntilHealthy(ctx context.Context) ([]shardStatus, error) {
-	var shards []shardStatus
+func (c *cluster) waitUntilHealthy(ctx context.Context) (status clusterStatus, err error) {
 	var statusErr error
-	err := waitUntil(ctx, "a healthy cluster", func() bool {
-		shards, statusErr = c.getStatus(ctx)
-		return statusErr == nil && !slices.ContainsFunc(shards, func(s shardStatus) bool { return !s.isHealthy() })
+	err = waitUntil(ctx, "a healthy cluster", func() bool {
+		status, statusErr = c.getStatus(ctx)
+		return statusErr == nil && !slices.ContainsFunc(status.Shards, func(s shardStatus) bool { return !s.isHealthy() })
 	})
 	if err != nil {
-		return nil, errors.Join(err, statusErr)
+		return status, errors.Join(err, statusErr)
 	}
-	return shards, nil
+	return status, nil
 }
 
 func (c *cluster) getNodeDirectory(node nodeID) string {

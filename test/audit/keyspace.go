@@ -31,13 +31,13 @@ func (a *audit) runAtomicWriter(ctx context.Context, record *shardRecord, random
 		if random.IntN(4) == 0 {
 			request = record.buildAtomicRequest("DEL")
 		}
-		a.writer.Do(ctx, request...)
+		a.clientSet.writer.Do(ctx, request...)
 	}
 }
 
 func (a *audit) runAtomicReader(ctx context.Context, record *shardRecord) {
 	for sleepFor(ctx, batchInterval) {
-		if values, err := a.reader.Do(ctx, record.buildAtomicRequest("MGET")...).Slice(); err == nil {
+		if values, err := a.clientSet.reader.Do(ctx, record.buildAtomicRequest("MGET")...).Slice(); err == nil {
 			checkAtomicity(values, a.report)
 		}
 	}
@@ -57,13 +57,14 @@ func (a *audit) runExpiries(ctx context.Context, record *shardRecord, random *ra
 		key := fmt.Sprintf("expiring:{%s}:%d", record.keys[0], a.requestCount.Add(1))
 		ttl := a.scaleTimeout(0.05 + 1.95*random.Float64()).Truncate(time.Millisecond)
 		deadline := getInstant() + ttl
+		a.keyCounter.attemptedCount.Add(1)
 		// NX keeps a delayed duplicate from extending the TTL.
-		if a.writer.Do(ctx, "SET", key, 1, "NX", "PX", ttl.Milliseconds()).Err() != nil {
+		if a.clientSet.writer.Do(ctx, "SET", key, 1, "NX", "PX", ttl.Milliseconds()).Err() != nil {
 			continue
 		}
 		// The polls are closest around the deadline.
 		for sleepFor(ctx, min(max((deadline-getInstant()).Abs()/2, time.Millisecond), 5*pollInterval)) {
-			if count, err := a.reader.Exists(ctx, key).Result(); err == nil && count == 0 {
+			if count, err := a.clientSet.reader.Exists(ctx, key).Result(); err == nil && count == 0 {
 				checkExpiry(key, deadline, getInstant(), a.report)
 				record.updateLocked(func() { record.expiredKeys = append(record.expiredKeys, key) })
 				break

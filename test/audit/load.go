@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,11 +17,15 @@ import (
 )
 
 const (
-	// Each shard has workerCount readers and workerCount writers. Each sends a pipeline every batchInterval.
-	workerCount       = 2
-	batchInterval     = 20 * time.Millisecond
+	// Each shard has a reader and a writer on each of loadPaths. Each sends a pipeline every batchInterval.
+	batchInterval = 20 * time.Millisecond
+	// After a slow reply, a pipeline makes up for at most maxCatchUpCount intervals.
+	maxCatchUpCount   = 10
 	batchesPerReceipt = 5
 	receiptTTLSeconds = 86400
+	orderedBatchSize  = 30
+	// longIDAccount gets request IDs of the maximum size, so that its debits fill queues.
+	longIDAccount = accountsPerShard - 1
 )
 
 func createRecords(shards []shardStatus) []*shardRecord {
@@ -36,16 +41,21 @@ func createRecords(shards []shardStatus) []*shardRecord {
 			missingCount--
 		}
 	}
+	for _, record := range records {
+		record.ledger, record.counter = newLedger(record.keys[1]), &counterRecord{key: fmt.Sprintf("counter:{%s}", record.keys[2]), finalVersion: -1}
+	}
 	return records
 }
 
 func (a *audit) createAccounts(ctx context.Context, record *shardRecord) error {
 	var requests [][]any
-	for _, key := range record.keys {
+	for _, key := range append([]string{record.counter.key}, record.keys...) {
 		// NX makes a delayed duplicate harmless.
 		requests = append(requests, []any{"SET", key, initialBalance, "NX"})
 	}
-	return a.resolveRequests(ctx, a.writer, requests, func(int, *redis.Cmd) {})
+	a.keyCounter.attemptedCount.Add(int64(len(requests) + len(record.ledger.keys) + atomicKeyCount))
+	a.keyCounter.presentCount.Add(int64(len(requests)))
+	return a.resolveRequests(ctx, a.getClusterWriter(), requests, func(int, *redis.Cmd) {})
 }
 
 // worker paces one client goroutine, and draws accounts from a Zipf distribution.
@@ -53,14 +63,15 @@ type worker struct {
 	random   *rand.Rand
 	accounts *rand.Zipf
 	// batchSize is the mean number of requests in a pipeline.
-	batchSize float64
-	ticker    *time.Ticker
+	batchSize     float64
+	ticker        *time.Ticker
+	lastBatchTime instant
 }
 
 func (a *audit) newWorker(random *rand.Rand, rate int) *worker {
 	return &worker{
-		random: random, accounts: rand.NewZipf(random, 1.2, 1, accountsPerShard-1), ticker: time.NewTicker(batchInterval),
-		batchSize: float64(rate) * batchInterval.Seconds() / float64(a.shardCount*workerCount),
+		random: random, accounts: rand.NewZipf(random, 1.2, 1, accountsPerShard-1), ticker: time.NewTicker(batchInterval), lastBatchTime: getInstant(),
+		batchSize: float64(rate) * batchInterval.Seconds() / float64(len(a.records)*len(loadPaths)),
 	}
 }
 
@@ -70,7 +81,10 @@ func (w *worker) waitForBatch(ctx context.Context) []int32 {
 		if ctx.Err() != nil {
 			break
 		}
-		accounts := make([]int32, int(w.batchSize+w.random.Float64()))
+		now := getInstant()
+		intervalCount := min(float64(now-w.lastBatchTime)/float64(batchInterval), maxCatchUpCount)
+		accounts := make([]int32, int(intervalCount*w.batchSize+w.random.Float64()))
+		w.lastBatchTime = now
 		for i := range accounts {
 			accounts[i] = int32(w.accounts.Uint64())
 		}
@@ -81,9 +95,21 @@ func (w *worker) waitForBatch(ctx context.Context) []int32 {
 	return nil
 }
 
-func (a *audit) runReader(ctx context.Context, record *shardRecord, w *worker) {
+func (a *audit) runReader(ctx context.Context, record *shardRecord, w *worker, p path) {
+	s := a.clientSet.newReader(p, w.random)
 	for accounts := w.waitForBatch(ctx); accounts != nil; accounts = w.waitForBatch(ctx) {
-		a.readAccounts(ctx, a.reader, 0, record, accounts)
+		if start := getInstant(); a.readAccounts(ctx, s, record, accounts) {
+			a.progress.recordAnswer(loadClient{record.index, p, readerKind}, span{start, getInstant()})
+		}
+	}
+}
+
+// runReplicaReader reads from a follower and then at once on another path, which must not lag behind that node.
+func (a *audit) runReplicaReader(ctx context.Context, record *shardRecord, random *rand.Rand) {
+	for sleepFor(ctx, batchInterval*time.Duration(1+len(a.records)/16)) {
+		for _, p := range []path{replicaPath, loadPaths[random.IntN(len(loadPaths))]} {
+			a.readAccounts(ctx, a.clientSet.newReader(p, random), record, []int32{0, 1, 2})
+		}
 	}
 }
 
@@ -92,10 +118,12 @@ func (a *audit) runReader(ctx context.Context, record *shardRecord, w *worker) {
 func (a *audit) runProbe(ctx context.Context, record *shardRecord, member memberStatus) error {
 	client := redis.NewClient(a.cluster.getNodeOptions(member.Address))
 	defer client.Close()
+	s := newRedisSender(nodePath, client)
+	s.node = member.ID
 	previousCount := int64(math.MaxInt64)
 	for wasAnswered := false; ; {
 		start := getInstant()
-		isAnswered := a.readAccounts(ctx, client, member.ID, record, []int32{0})
+		isAnswered := a.readAccounts(ctx, s, record, []int32{0})
 		if isAnswered && !wasAnswered {
 			a.clients.Go(func() error { return a.debitAtNode(context.WithoutCancel(ctx), client, record) })
 		}
@@ -134,7 +162,7 @@ func (a *audit) debitAtNode(ctx context.Context, client *redis.Client, record *s
 	request := record.buildDebitRequest(d)
 	reply := client.Do(ctx, request...)
 	if reply.Err() != nil {
-		if err := a.resolveRequests(ctx, a.writer, [][]any{request}, func(_ int, final *redis.Cmd) { reply = final }); err != nil {
+		if err := a.resolveRequests(ctx, a.getClusterWriter(), [][]any{request}, func(_ int, final *redis.Cmd) { reply = final }); err != nil {
 			return err
 		}
 	}
@@ -147,14 +175,14 @@ func (a *audit) debitAtNode(ctx context.Context, client *redis.Client, record *s
 }
 
 // readAccounts records one pipeline of reads, and reports whether any was answered.
-func (a *audit) readAccounts(ctx context.Context, client redis.Cmdable, node nodeID, record *shardRecord, accounts []int32) bool {
+func (a *audit) readAccounts(ctx context.Context, s sender, record *shardRecord, accounts []int32) bool {
 	requests := make([][]any, len(accounts))
 	for i, account := range accounts {
 		requests[i] = []any{"GET", record.keys[account]}
 	}
-	batch := readBatch{node: node, observations: make([]observation, 0, len(accounts))}
+	batch := readBatch{node: s.node, path: s.path, observations: make([]observation, 0, len(accounts))}
 	batch.start = getInstant()
-	replies := sendPipeline(ctx, client, requests)
+	replies := s.sendPipeline(ctx, requests)
 	batch.end = getInstant()
 	for i, reply := range replies {
 		if version, err := parseBalance(reply); err == nil {
@@ -162,9 +190,9 @@ func (a *audit) readAccounts(ctx context.Context, client redis.Cmdable, node nod
 		} else if reply.Err() == nil || errors.Is(err, redis.Nil) {
 			a.report.addViolation(promiseFreshness, "at %v: expected a balance, actual %v", batch.end, reply)
 		} else if class, isRetryable := classifyError(err, false); !isRetryable {
-			a.report.addViolation(promiseRefusal, "at %v: expected a retryable error, actual %v", batch.end, reply)
-		} else if node == 0 && ctx.Err() == nil {
-			a.report.countError("reads failed with " + class)
+			a.report.addViolation(promiseRefusal, "at %v: expected a retryable error, actual %v from %s", batch.end, reply, s.path)
+		} else if s.node == 0 && ctx.Err() == nil {
+			a.report.countError(fmt.Sprintf("%s failed reads with %s", s.path, class))
 		}
 	}
 	if len(batch.observations) > 0 {
@@ -174,21 +202,68 @@ func (a *audit) readAccounts(ctx context.Context, client redis.Cmdable, node nod
 }
 
 func (r *shardRecord) buildDebitRequest(d debit) []any {
+	if d.account == longIDAccount {
+		return []any{"DEBIT", r.keys[d.account], 1, fmt.Sprintf("%0128d", d.requestNumber)}
+	}
 	return []any{"DEBIT", r.keys[d.account], 1, d.requestNumber}
 }
 
 // runWriter sends pipelines until loadCtx ends. It resolves the last one too, so no outcome stays unknown.
-func (a *audit) runWriter(ctx, loadCtx context.Context, record *shardRecord, w *worker) error {
+func (a *audit) runWriter(ctx, loadCtx context.Context, record *shardRecord, w *worker, p path) error {
+	s := a.clientSet.newWriter(p, w.random)
 	for accounts := w.waitForBatch(loadCtx); accounts != nil; accounts = w.waitForBatch(loadCtx) {
-		if err := a.writeBatch(ctx, record, w.random, accounts); err != nil {
+		start := getInstant()
+		if err := a.writeBatch(ctx, s, record, w.random, accounts); err != nil {
+			return err
+		}
+		a.progress.recordAnswer(loadClient{record.index, p, writerKind}, span{start, getInstant()})
+	}
+	return nil
+}
+
+// runOrderedWriter streams debits to a gateway.
+func (a *audit) runOrderedWriter(ctx, loadCtx context.Context, record *shardRecord, random *rand.Rand) error {
+	gateway := a.clientSet.newGatewaySender(random, a.clientSet.writer, holdTimeout, true)
+	for sleepFor(loadCtx, batchInterval*time.Duration(len(a.records))) {
+		if err := a.writeOrderedBatch(ctx, gateway, record, random, 0, orderedBatchSize); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// writeOrderedBatch debits one account debitCount times, and checks the order of the first attempt.
+func (a *audit) writeOrderedBatch(ctx context.Context, gateway sender, record *shardRecord, random *rand.Rand, account int32, debitCount int) error {
+	isFirstAttempt := true
+	s := sender{path: gatewayPath, sendPipeline: func(ctx context.Context, requests [][]any) []*redis.Cmd {
+		replies := gateway.sendPipeline(ctx, requests)
+		if isFirstAttempt {
+			checkOrder(replies[:debitCount], a.report)
+		}
+		isFirstAttempt = false
+		return replies
+	}}
+	return a.writeBatch(ctx, s, record, random, slices.Repeat([]int32{account}, debitCount))
+}
+
+// checkOrder expects rising versions in the answered debits of one account.
+func checkOrder(replies []*redis.Cmd, result *report) {
+	var versions []int32
+	for _, reply := range replies {
+		if version, err := parseDebit(reply); err == nil {
+			versions = append(versions, version)
+		}
+	}
+	for i := 1; i < len(versions); i++ {
+		if versions[i] < versions[i-1] {
+			result.addViolation(promiseOrder, "at %v: in the pipeline that began with %v, reply %d has version %d after %d", getInstant(), replies[0].Args(), i, versions[i], versions[i-1])
+		}
+	}
+	result.addEvidence(promiseOrder, len(versions))
+}
+
 // writeBatch sends new debits, repeats an earlier one, and sometimes writes a receipt.
-func (a *audit) writeBatch(ctx context.Context, record *shardRecord, random *rand.Rand, accounts []int32) error {
+func (a *audit) writeBatch(ctx context.Context, s sender, record *shardRecord, random *rand.Rand, accounts []int32) error {
 	var debits []debit
 	for _, account := range accounts {
 		debits = append(debits, debit{observation: observation{account: account}, requestNumber: a.requestCount.Add(1)})
@@ -204,17 +279,19 @@ func (a *audit) writeBatch(ctx context.Context, record *shardRecord, random *ran
 	}
 	receiptKey := fmt.Sprintf("receipt:{%s}:%d", record.keys[accounts[0]], debits[0].requestNumber)
 	if random.IntN(batchesPerReceipt) == 0 {
+		a.keyCounter.attemptedCount.Add(1)
 		requests = append(requests, []any{"SET", receiptKey, getReceiptValue(receiptKey), "EX", receiptTTLSeconds})
 	}
 	start := getInstant()
-	return a.resolveRequests(ctx, a.writer, requests, func(i int, reply *redis.Cmd) {
+	return a.resolveRequests(ctx, s, requests, func(i int, reply *redis.Cmd) {
 		record.mutex.Lock()
 		defer record.mutex.Unlock()
 		period := span{start, getInstant()}
 		if i == len(debits) && reply.Val() == "OK" {
 			record.receipts = append(record.receipts, receipt{period, receiptKey})
+			a.keyCounter.presentCount.Add(1)
 		} else if version, err := parseDebit(reply); err != nil {
-			a.report.addViolation(promiseDurability, "at %v: unexpected reply %.200v", period.end, reply)
+			a.report.addViolation(promiseDurability, "at %v: unexpected reply %.200v from %s", period.end, reply, s.path)
 		} else if i < len(accounts) {
 			debits[i].span, debits[i].version = period, version
 			record.debits = append(record.debits, debits[i])

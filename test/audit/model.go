@@ -41,6 +41,8 @@ type modelState struct {
 	values   [modelKeyCount]modelValue
 	outcomes [modelKeyCount][modelIDCount]rememberedOutcome
 	card     modelCard
+	// lateCommandMask has a bit for each of the sequence's lateCommands that has been applied.
+	lateCommandMask uint8
 }
 
 type modelKeys [modelKeyCount]string

@@ -30,10 +30,11 @@ type span struct{ start, end instant }
 // observation is one balance in a reply. version is initialBalance minus that balance.
 type observation struct{ account, version int32 }
 
-// readBatch holds the answered reads of one pipeline. node is 0 if go-redis chose the node.
+// readBatch holds the answered reads of one pipeline. node is 0 if the client chose the node.
 type readBatch struct {
 	span
 	node         nodeID
+	path         path
 	observations []observation
 }
 
@@ -74,21 +75,27 @@ type exclusion struct {
 }
 
 // shardRecord is everything that the clients of one shard sent and received, and the shard's faults.
+// A resize spreads its keys over other shards.
 type shardRecord struct {
-	mutex       sync.Mutex
-	index       int
-	keys        []string
-	reads       []readBatch
-	leaderReads []leaderRead
-	debits      []debit
-	repetitions []repetition
-	receipts    []receipt
-	expiredKeys []string
-	sequences   []*sequence
-	members     []memberStatus
-	exclusions  []exclusion
+	mutex        sync.Mutex
+	index        int
+	keys         []string
+	reads        []readBatch
+	leaderReads  []leaderRead
+	debits       []debit
+	repetitions  []repetition
+	receipts     []receipt
+	expiredKeys  []string
+	sequences    []*sequence
+	ledger       *ledger
+	counter      *counterRecord
+	members      []memberStatus
+	hasMovedKeys bool
+	exclusions   []exclusion
 	// outages are the periods without a connected majority, which P5 does not count.
 	outages []span
+	// memoryShortages are the periods in which debits get OOM, and so do not show that a leader answers.
+	memoryShortages []span
 	// leaseReadTimes are the ends of the leaderReads whose node's counter lease_reads had risen since its previous probe.
 	leaseReadTimes []instant
 	// moveSpan is the period in which a new member can lead before it is probed.
@@ -115,7 +122,7 @@ func (r *shardRecord) writeFile(directory string) error {
 		fmt.Fprintf(output, "debit %d %d id=%d %v\n", d.start, d.end, d.requestNumber, d.observation)
 	}
 	for _, batch := range r.reads {
-		fmt.Fprintf(output, "read %d %d node=%d %v\n", batch.start, batch.end, batch.node, batch.observations)
+		fmt.Fprintf(output, "read %d %d node=%d %q %v\n", batch.start, batch.end, batch.node, batch.path, batch.observations)
 	}
 	for _, read := range r.leaderReads {
 		fmt.Fprintf(output, "leader-read %d %d node=%d\n", read.start, read.end, read.node)

@@ -18,6 +18,12 @@ const (
 	promiseResumption   promise = "P5 reads resume"
 	promiseRecovery     promise = "P6 a bad disk catches up first"
 	promiseSingleDebit  promise = "P7 a debit is applied once"
+	promiseConservation promise = "P8 money is conserved"
+	promiseFeed         promise = "P9 the feed is complete and in order"
+	promiseOrder        promise = "a gateway keeps a connection's order"
+	promiseIsolation    promise = "scripts and WATCH lose no update"
+	promiseKeyCount     promise = "DBSIZE counts each key once"
+	promiseRules        promise = "rules apply on every path"
 	promiseCommands     promise = "commands reply as documented"
 	promiseRefusedWrite promise = "a refused write is never executed"
 	promiseAtomicity    promise = "a command on several keys is atomic"
@@ -31,8 +37,9 @@ const (
 
 var allPromises = []promise{
 	promiseDurability, promiseFreshness, promiseSingleLease, promiseRefusal, promiseResumption,
-	promiseRecovery, promiseSingleDebit, promiseCommands, promiseRefusedWrite, promiseAtomicity,
-	promiseExpiry, promiseScan, promiseBackup, promiseMaintenance, promiseAccess,
+	promiseRecovery, promiseSingleDebit, promiseConservation, promiseFeed, promiseCommands, promiseRefusedWrite,
+	promiseOrder, promiseAtomicity, promiseIsolation, promiseExpiry, promiseScan, promiseKeyCount, promiseBackup,
+	promiseMaintenance, promiseAccess, promiseRules,
 }
 
 type verdict struct {
@@ -46,8 +53,8 @@ type report struct {
 	verdicts    map[promise]*verdict
 	errorCounts map[string]int
 	notes       []string
-	// isPartial is set if only one scenario ran, so that some promises cannot have evidence.
-	isPartial bool
+	// optionalPromises are those that the selected scenarios need not check.
+	optionalPromises []promise
 }
 
 func newReport() *report {
@@ -79,9 +86,17 @@ func (r *report) countError(class string) {
 	r.errorCounts[class]++
 }
 
+func (r *report) hasViolationOf(p promise) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.verdicts[p].violationCount > 0
+}
+
+func (r *report) hasViolation() bool { return slices.ContainsFunc(allPromises, r.hasViolationOf) }
+
 func (r *report) hasPassed() bool {
 	return !slices.ContainsFunc(allPromises, func(p promise) bool {
-		return r.verdicts[p].violationCount > 0 || r.verdicts[p].evidenceCount == 0 && !r.isPartial
+		return r.verdicts[p].violationCount > 0 || r.verdicts[p].evidenceCount == 0 && !slices.Contains(r.optionalPromises, p)
 	})
 }
 

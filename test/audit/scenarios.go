@@ -45,8 +45,9 @@ var scenarios = []scenario{
 	{"recover", recoverFromMinority},
 }
 
-func selectScenarios(name string) []scenario {
-	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool { return name != "" && s.name != name })
+// selectScenarios returns the candidates in the comma-separated names, or all if that is empty.
+func selectScenarios(candidates []scenario, names string) []scenario {
+	return slices.DeleteFunc(slices.Clone(candidates), func(s scenario) bool { return names != "" && !slices.Contains(strings.Split(names, ","), s.name) })
 }
 
 func cutLeader(g *group) {
@@ -178,12 +179,12 @@ func recoverFromMinority(g *group) {
 
 // countElectionsWon returns the number of elections that the current process of each target has won.
 func (g *group) countElectionsWon(targets roles) map[nodeID]int {
-	var shards []shardStatus
+	var status clusterStatus
 	if g.err == nil {
-		shards, g.err = g.cluster.getStatus(g.ctx)
+		status, g.err = g.cluster.getStatus(g.ctx)
 	}
 	winCounts := map[nodeID]int{}
-	for _, shard := range shards {
+	for _, shard := range status.Shards {
 		nodes, isInGroup := g.nodes[g.records[shard.Shard]]
 		for _, member := range shard.Members {
 			if !isInGroup || !slices.Contains(targets.selectNodes(nodes), member.ID) {
@@ -265,12 +266,12 @@ func (g *group) sleepTimeouts(count float64) {
 	}
 }
 
-// waitForDebits returns once each shard has acknowledged a debit that was first sent after the call.
+// waitForDebits returns once each shard of the group, or else of the cluster, has acknowledged a debit that was first sent after the call.
 func (g *group) waitForDebits() {
 	start := getInstant()
-	for record := range g.nodes {
-		if g.err != nil {
-			return
+	for _, record := range g.records {
+		if _, isInGroup := g.nodes[record]; g.err != nil || !isInGroup && len(g.nodes) > 0 {
+			continue
 		}
 		g.err = waitUntil(g.ctx, fmt.Sprint("a debit of shard ", record.index), func() (isAcknowledged bool) {
 			record.updateLocked(func() {

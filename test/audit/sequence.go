@@ -16,6 +16,9 @@ const (
 	maxPipelineSize  = 5
 	// One pipeline in pipelinesPerMisdirection goes to a random member, which usually refuses it.
 	pipelinesPerMisdirection = 15
+	maxPipelineCount         = 30
+	// sequenceKeyCount includes the card and its account.
+	sequenceKeyCount = modelKeyCount + 2
 )
 
 // sequence is the history of one client on keys of its own. It sends each command once, and ends with the first
@@ -29,7 +32,10 @@ type sequence struct {
 	transcript         []string
 	refusedCount       int
 	isUncertain        bool
-	end                instant
+	// isAtGateway lets an uncertain write take effect after later ones. Those writes are in lateCommands.
+	isAtGateway  bool
+	lateCommands []command
+	end          instant
 }
 
 func newSequence(prefix string) *sequence {
@@ -42,6 +48,7 @@ func newSequence(prefix string) *sequence {
 
 // acceptReply keeps the states that explain a final reply, and reports a violation of p if none does.
 func (s *sequence) acceptReply(c command, reply *redis.Cmd, p promise, result *report) {
+	s.applyLateCommands()
 	actual, successors := formatReply(reply), map[modelState]bool{}
 	var expected []string
 	for state := range s.states {
@@ -55,6 +62,36 @@ func (s *sequence) acceptReply(c command, reply *redis.Cmd, p promise, result *r
 	s.states = successors
 }
 
+// applyLateCommands adds the states that the lateCommands can reach, in any order.
+func (s *sequence) applyLateCommands() {
+	for range s.lateCommands {
+		for _, state := range slices.Collect(maps.Keys(s.states)) {
+			for i, c := range s.lateCommands {
+				if successor := state; state.lateCommandMask&(1<<i) == 0 {
+					successor.lateCommandMask |= 1 << i
+					c.apply(&successor)
+					s.states[successor] = true
+				}
+			}
+		}
+	}
+}
+
+// countKeys returns the fewest and the most keys that can exist.
+func (s *sequence) countKeys() (minCount, maxCount int64) {
+	if s.isUncertain || len(s.states) != 1 {
+		return 0, sequenceKeyCount
+	}
+	for state := range s.states {
+		for _, exists := range []bool{state.values[0].exists, state.values[1].exists, state.values[2].exists, state.card.exists, state.card.exists} {
+			if exists {
+				minCount++
+			}
+		}
+	}
+	return minCount, minCount
+}
+
 // acceptPipeline applies the replies of one attempt, in the order of the requests.
 func (s *sequence) acceptPipeline(commands []command, replies []*redis.Cmd, result *report) {
 	for i, c := range commands {
@@ -65,6 +102,10 @@ func (s *sequence) acceptPipeline(commands []command, replies []*redis.Cmd, resu
 		switch {
 		case !c.isWrite && (isRetryable || s.isUncertain):
 			// An uncertain write may commit after a read that follows it.
+		case class == memoryErrorClass:
+			// It is not executed, and does not stop the writes behind it.
+		case (class == "UNCERTAIN" || class == connectionErrorClass) && s.isAtGateway:
+			s.isUncertain, s.lateCommands = true, append(s.lateCommands, c)
 		case class == "UNCERTAIN" || class == connectionErrorClass:
 			s.isUncertain = true
 			for _, state := range slices.Collect(maps.Keys(s.states)) {
@@ -90,25 +131,44 @@ func (s *sequence) acceptPipeline(commands []command, replies []*redis.Cmd, resu
 	}
 }
 
-// runSequences runs one sequence after another on a shard, until loadCtx ends.
+// runSequences runs one sequence after another on a shard, until loadCtx ends. Each uses nodes, gateways or the Go client.
 func (a *audit) runSequences(ctx, loadCtx context.Context, record *shardRecord, random *rand.Rand) {
 	router := a.newRouter(record, random)
 	defer router.closeClients()
-	for loadCtx.Err() == nil {
-		s := newSequence(fmt.Sprintf("sequence:{%s}:%d", record.keys[0], a.requestCount.Add(1)))
-		for s.refusedCount == 0 && !s.isUncertain && sleepFor(loadCtx, sequenceInterval) {
-			commands := make([]command, 1+random.IntN(maxPipelineSize))
-			for i := range commands {
-				commands[i] = s.keys.drawCommand(random)
-			}
+	node := sender{path: nodePath, sendPipeline: router.sendOnce}
+	senders := []sender{node, node, node, node, a.clientSet.newWriter(gatewayPath, random), a.clientSet.newWriter(goClientPath, random)}
+	for i := 0; loadCtx.Err() == nil; i++ {
+		s, writer := newSequence(fmt.Sprintf("sequence:{%s}:%d", record.keys[0], a.requestCount.Add(1))), senders[i%len(senders)]
+		s.isAtGateway, s.transcript = writer.path == gatewayPath, []string{string(writer.path)}
+		a.keyCounter.attemptedCount.Add(sequenceKeyCount)
+		for count := 0; count < maxPipelineCount && s.refusedCount == 0 && !s.isUncertain && sleepFor(loadCtx, sequenceInterval); count++ {
+			commands := s.keys.drawPipeline(random, writer.path)
 			if random.IntN(pipelinesPerMisdirection) == 0 {
 				router.selectRandomMember()
 			}
-			s.acceptPipeline(commands, router.sendOnce(ctx, getRequests(commands)), a.report)
+			s.acceptPipeline(commands, writer.sendPipeline(ctx, getRequests(commands)), a.report)
 		}
 		s.end = getInstant()
+		minCount, maxCount := s.countKeys()
+		a.keyCounter.presentCount.Add(minCount)
+		a.keyCounter.absentCount.Add(sequenceKeyCount - maxCount)
 		record.sequences = append(record.sequences, s)
 	}
+}
+
+// drawPipeline gives the Go client one command, because it keeps no order. It has neither transactions nor FCALL.
+func (keys modelKeys) drawPipeline(random *rand.Rand, p path) []command {
+	for p == goClientPath {
+		c := keys.drawCommand(random)
+		if name, isName := c.request[0].(string); isName && name != "FCALL" {
+			return []command{c}
+		}
+	}
+	commands := make([]command, 1+random.IntN(maxPipelineSize))
+	for i := range commands {
+		commands[i] = keys.drawCommand(random)
+	}
+	return commands
 }
 
 func getRequests(commands []command) (requests [][]any) {
@@ -119,7 +179,7 @@ func getRequests(commands []command) (requests [][]any) {
 }
 
 // readSequences compares the values, TTLs and remembered outcomes of each sequence with its states.
-func (a *audit) readSequences(ctx context.Context, client redis.Cmdable, sequences []*sequence, getPromise func(*sequence) promise) error {
+func (a *audit) readSequences(ctx context.Context, reader sender, sequences []*sequence, getPromise func(*sequence) promise) error {
 	for batch := range slices.Chunk(sequences, readBackBatchSize/25) {
 		var commands []command
 		var owners []*sequence
@@ -129,7 +189,7 @@ func (a *audit) readSequences(ctx context.Context, client redis.Cmdable, sequenc
 			owners = append(owners, slices.Repeat([]*sequence{s}, len(commands)-len(owners))...)
 			a.report.addEvidence(getPromise(s), 1)
 		}
-		err := a.resolveRequests(ctx, client, getRequests(commands), func(i int, reply *redis.Cmd) {
+		err := a.resolveRequests(ctx, reader, getRequests(commands), func(i int, reply *redis.Cmd) {
 			owners[i].acceptReply(commands[i], reply, getPromise(owners[i]), a.report)
 		})
 		if err != nil {

@@ -7,11 +7,6 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-type errorReply string
-
-func (e errorReply) Error() string { return string(e) }
-func (errorReply) RedisError()     {}
-
 func newReply(value any) *redis.Cmd {
 	if err, isError := value.(error); isError {
 		return redis.NewCmdResult(nil, err)

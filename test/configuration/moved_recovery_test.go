@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -61,6 +62,17 @@ func selectValue(text, inside, outside string) func(int) string {
 	return func(number int) string { return map[bool]string{true: inside, false: outside}[slots.Contains(number)] }
 }
 
+func (c *cluster) restoreOnEmptyMachines() {
+	c.removePath("", firstMachines...)
+	content, err := os.ReadFile(c.getPath("operator/cluster.toml"))
+	require.NoError(c.t, err)
+	for _, path := range []string{"operator/cluster.toml", "first/cluster.toml"} {
+		require.NoError(c.t, os.WriteFile(c.getPath(path), regexp.MustCompile(`initial_shard_count.*`).ReplaceAll(content, nil), 0o600))
+	}
+	c.startMachines(firstMachines...)
+	c.requireSuccess("restore", "--input", c.getPath("backup"))
+}
+
 func TestBackupFindsSlotsThatHaveMovedSinceItBegan(t *testing.T) {
 	c := startCluster(t)
 	c.writeCards(1)
@@ -74,16 +86,24 @@ func TestBackupFindsSlotsThatHaveMovedSinceItBegan(t *testing.T) {
 	c.requireSuccess("backup", "--output", c.getPath("second")) // Shard 1 gets no file.
 	require.Contains(t, testcluster.RequireSuccess(t, "backup", "verify", c.getPath("second")), fmt.Sprint(cardCount, " keys"))
 
-	c.removePath("", firstMachines...)
-	content, err := os.ReadFile(c.getPath("operator/cluster.toml"))
-	require.NoError(t, err)
-	for _, path := range []string{"operator/cluster.toml", "first/cluster.toml"} {
-		require.NoError(t, os.WriteFile(c.getPath(path), regexp.MustCompile(`initial_shard_count.*`).ReplaceAll(content, nil), 0o600))
-	}
-	c.startMachines(firstMachines...)
-	c.requireSuccess("restore", "--input", c.getPath("backup"))
+	c.restoreOnEmptyMachines()
 	c.requireCards(selectValue("", "", "2"))
 	c.requireSuccess("shard", "move", "--slots=0-99", "--to=1")
+}
+
+func TestBackupOmitsAShardThatIsRetiredBeforeItsCopy(t *testing.T) {
+	c := startCluster(t)
+	c.writeCards(1)
+	outdated := c.getClient()
+	retireShard := sync.OnceFunc(func() {
+		c.requireSuccess("shard", "resize", "2", "--retire-after=0")
+		testcluster.WaitForValue(t, "false", func() string { return fmt.Sprint(outdated.GetShardStatus(t.Context(), 2).IsServing) })
+	})
+	_, err := backup.CreateBackup(t.Context(), backup.Options{Client: outdated, Concurrency: 1, Logger: slog.Default(), OnShardCopied: retireShard}, c.getPath("backup"))
+	require.NoError(t, err)
+	require.Contains(t, testcluster.RequireSuccess(t, "backup", "verify", c.getPath("backup")), fmt.Sprint(cardCount, " keys"))
+	c.restoreOnEmptyMachines()
+	c.requireCards(selectValue("", "", "1"))
 }
 
 func TestLostShardsGetOnlyTheSlotsThatNoOtherServes(t *testing.T) {

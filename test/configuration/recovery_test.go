@@ -51,6 +51,7 @@ func TestOutdatedClusterFileReplacesNoShardThatHasMoved(t *testing.T) {
 	c.startMachines("m4", "m5", "m6")
 	for index, name := range firstMachines {
 		c.requireSuccess("member", "move", "--from", name, fmt.Sprintf("m%d=127.0.0.1", index+4))
+		require.NotContains(t, c.supervisors[fmt.Sprint("m", index+4)].GetOutput(), `msg="node exited"`)
 	}
 	c.killMachines("m4", "m5", "m6")
 	c.removePath("", firstMachines...)

@@ -1,7 +1,9 @@
 package configuration
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
 
 func (c *cluster) listInstanceIDs(nodes []topology.Node) (ids []string) {
@@ -44,6 +47,27 @@ func TestRestartOutlastsItsCommandAndWorksWithoutTheGroup(t *testing.T) {
 	c.requireNewProcesses(cluster.GetMachineNodes("m2"), func() {
 		assert.Contains(t, c.requireSuccess("restart", "m2"), "the restart ends with this command")
 	})
+}
+
+// The reconciler of that machine ends while its nodes are held down, so a node that it had stopped would have no restart mark.
+// If each reconciler restarted the group's node, the plan would not end while that node wins the elections.
+func TestRestartOfTheGroupLeadersMachineStopsEachNodeOnce(t *testing.T) {
+	c := startCluster(t)
+	name := c.waitForGroupLeader().Machine
+	nodes, directory := c.getClient().GetCluster().GetMachineNodes(name), supervisor.Directory(c.getPath(name))
+	countExits := func() int { return strings.Count(c.supervisors[name].GetOutput(), `"node exited"`) }
+	for _, node := range nodes {
+		require.NoError(t, directory.HoldNode(node.ID))
+	}
+	command := testcluster.StartCommand(t, c.addFile([]string{"restart", name})...)
+	clocktest.WaitUntil(t, testcluster.Timeout, "the nodes have stopped", func() bool { return countExits() >= len(nodes) })
+	time.Sleep(time.Second)
+	for _, node := range nodes {
+		require.NoError(t, directory.ReleaseNode(node.ID))
+	}
+	require.NoError(t, command.WaitForExit(testcluster.NewContext(t)))
+	require.Equal(t, len(nodes), countExits())
+	require.Equal(t, 1, strings.Count(c.supervisors[name].GetOutput(), "the node of the configuration group exited"))
 }
 
 func TestCancelledRestartStopsNoFurtherMachine(t *testing.T) {

@@ -57,7 +57,7 @@ func TestUsersAndSettingsReachGatewaysAndAMachineThatWasDown(t *testing.T) {
 	c.killMachines("m3")
 	seeds := []string{"--seeds", addresses[1], "--security-dir", c.getPath("operator/security")}
 	assert.Contains(t, testcluster.RequireSuccess(t, append([]string{"user", "add", "payments", "read-write"}, seeds...)...), "(m3) get them when they return")
-	c.requireSuccess("user", "remove", "former")
+	assert.Contains(t, c.requireFailure("user", "remove", "former"), "previous access on the unconfirmed machines (m3)")
 	assert.Contains(t, c.requireSuccess("setting", "set", "memory_limit_mib=64"), "(m3) get the settings when they return")
 	for _, address := range addresses {
 		c.waitForReply("PONG", address, "payments", "PING")
@@ -65,7 +65,7 @@ func TestUsersAndSettingsReachGatewaysAndAMachineThatWasDown(t *testing.T) {
 	}
 	// This also revokes the secret of the gateway beside the application.
 	c.requireSuccess("user", "rotate", "admin")
-	c.requireSuccess("user", "revoke-previous", "admin")
+	assert.Contains(t, c.requireFailure("user", "revoke-previous", "admin"), "the change is stored")
 
 	c.startMachines("m3")
 	returned := c.getClient().GetCluster().GetMachineNodes("m3")[0].GetClientAddress()

@@ -2,7 +2,6 @@ package configuration
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -12,11 +11,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
-
-func TestMain(m *testing.M) {
-	os.Setenv("LEASEKV_SLOT_MOVES", "1")
-	m.Run()
-}
 
 // sendToOwner follows redirects from the first node of shard 0.
 func (c *cluster) sendToOwner(user string, arguments ...string) (reply string) {
@@ -96,6 +90,9 @@ func TestSecuredClusterGrowsShrinksAndReusesShardNumbers(t *testing.T) {
 	require.Len(t, c.openStore().GetClient().GetCluster().Nodes, 6)
 
 	require.Contains(t, c.requireSuccess("shard", "move", "--key=key-0", "--to=2"), "started shard 2")
+	for _, machine := range firstMachines {
+		require.NotContains(t, c.supervisors[machine].GetOutput(), `msg="node exited"`)
+	}
 	c.requireOwner(user, "key-0", 2)
 	c.requireKeys(user, "second")
 

@@ -1,4 +1,4 @@
-// Package knownissues shows each of the README's known issues on real processes. Its tests are expected
+// Package knownissues shows the issues of docs/known-issues.md on real processes. Its tests are expected
 // to fail, take minutes and need root, so they run only with LEASEKV_TEST_KNOWN_ISSUES=1.
 package knownissues
 
@@ -53,7 +53,7 @@ func TestKnownIssuesStillFail(t *testing.T) {
 			case issue.isRace:
 				t.Skipf("this run missed the trigger:\n%s", output)
 			default:
-				t.Errorf("expected a violation; if the bug is fixed, remove it from knownIssues and from README.md:\n%s", output)
+				t.Errorf("expected a violation; if the bug is fixed, remove it from knownIssues and from docs/known-issues.md:\n%s", output)
 			}
 		})
 	}

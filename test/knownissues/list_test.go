@@ -1,6 +1,6 @@
 package knownissues
 
-// knownIssues follows the order of the README.
+// knownIssues follows the order of docs/known-issues.md.
 var knownIssues = []knownIssue{
 	{script: "block_rollback_across_reboot", variant: "reboot"},
 	{script: "mixed_releases_keep_fork", variant: "old_holder"},
@@ -10,10 +10,14 @@ var knownIssues = []knownIssue{
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "node_client_reorders_pipeline", variant: "unrecognized", isRace: true},
 	{script: "redis_py_pipeline_split_by_thread", variant: "default"},
+	{script: "unnamed_redis_py_swaps_replies", variant: "default", isRace: true},
+	{script: "redis_py_asyncio_resends_writes", variant: "default", isRace: true},
+	{script: "ioredis_queue_outlasts_request_id", variant: "default"},
 	{script: "redis_py_asyncio_keeps_old_roles", variant: "three_shards"},
 	{script: "redis_py_asyncio_repeats_answered_commands", variant: "crash_of_other_shard", isRace: true},
 	{script: "redis_py_asyncio_shifts_pipeline_replies", variant: "blocked_loop", isRace: true},
 	{script: "redis_py_dbsize_counts_shard_twice", variant: "replica_reads"},
+	{script: "stock_scan_misses_moved_keys", variant: "default"},
 	{script: "ioredis_lists_wrong_masters", variant: "restart"},
 	{script: "ioredis_lists_wrong_masters", variant: "redirect", isRace: true},
 	{script: "go_redis_full_duplex_reorders", variant: "default", isRace: true},
@@ -50,6 +54,7 @@ var knownIssues = []knownIssue{
 	{script: "rueidis_redirected_to_first_node", variant: "large_cluster", isRace: true},
 	{script: "node_redis_closed_by_socket_timeout", variant: "default"},
 	{script: "redis_py_asyncio_hangs_in_handover", variant: "default", isRace: true},
+	{script: "backlog_delays_pausing_leader", variant: "default", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},

@@ -181,6 +181,31 @@ func TestRulesCoverAllKeysOfAPayment(t *testing.T) {
 	admin.runScript("CAPTURE {7}card hotel 50 checkout => $8\nGET {7}account => 940")
 }
 
+func TestClientWithRulesFindsTheNextLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	addresses := c.listAddresses()
+	c.openSessionAt(addresses[1], "admin").runScript("SET card 100 => OK")
+	c.runCommand("user", "add", "cards", "read-write", "--allow", "debit=card")
+	c.openSessionAt(addresses[0], "cards").runScript(`
+		EXISTS leasekv-probe:{1} {1} => NOPERM
+		EXISTS card => NOPERM
+		GET leasekv-probe:1 => NOPERM`)
+	ctx := testcluster.NewContext(t)
+	store, err := client.Dial(ctx, client.Options{
+		Addresses: addresses[:1], GetCredentials: client.NewFileCredentials(c.files.GetAuthorityFile(), "cards", c.files.GetSecretFile("cards")),
+	})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Debit(ctx, "card", 1)
+	require.NoError(t, err)
+
+	c.runCommand("transfer", "--shard", "0")
+	decision, err := store.Debit(ctx, "card", 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 98, decision.Remaining)
+}
+
 func (s *session) sendFrame(operation readlink.Operation, arguments ...string) readlink.Status {
 	_, err := s.socket.Write(readlink.AppendRequest(nil, &readlink.Request{Token: 1, Operation: operation, Command: resp.AppendCommand(nil, arguments...)}))
 	require.NoError(s.t, err)

@@ -106,6 +106,32 @@ func TestEachCallGetsItsOwnReplyWhileConnectionsFail(t *testing.T) {
 	})
 }
 
+func TestErrorReplyReachesOnlyItsOwnCall(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node := startMockGateways(t, 1)[0]
+		s := openStore(node)
+		node.setScript(func(command []string) string {
+			if command[0] == "GET" && strings.HasPrefix(command[1], "invalid") {
+				return "-ERR " + command[1] + ".\r\n"
+			}
+			return replyAsLeader
+		})
+		var reads sync.WaitGroup
+		for index := range 20 {
+			reads.Go(func() {
+				actual, err := s.Get(testcluster.NewContext(t), fmt.Sprint(index))
+				assert.NoError(t, err)
+				assert.Equal(t, fmt.Sprint(index), actual)
+			})
+			reads.Go(func() {
+				_, err := s.Get(testcluster.NewContext(t), fmt.Sprint("invalid", index))
+				assert.ErrorContains(t, err, fmt.Sprint("invalid", index, "."))
+			})
+		}
+		reads.Wait()
+	})
+}
+
 func TestAbandonedDebitIsNotSentAfterAnOutage(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockGateways(t, 1)[0]
@@ -200,7 +226,7 @@ func TestOnlyRememberedErrorsSettleADebit(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
-		for code, isUnknown := range map[string]bool{"NOKEY": false, "BADVALUE": false, "IDCONFLICT": false, "OOM": true, "ERR": true} {
+		for code, isUnknown := range map[string]bool{"NOKEY": false, "BADVALUE": false, "IDCONFLICT": false, "OOM": true, "ERR": true, "WRONGPASS": true} {
 			node.setDebitScript(func([]string) string { return "-" + code + " the cause\r\n" })
 			_, err := s.Debit(testcluster.NewContext(t), "card", 10, "swipe")
 			require.ErrorContains(t, err, "the cause")

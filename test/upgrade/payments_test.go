@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 // exchange is a command, in which @ stands for a hash tag, with its reply.
@@ -62,11 +63,13 @@ func TestPaymentsBeginOnceEveryMachineIsUpgraded(t *testing.T) {
 	for _, machine := range machineNames[1:] {
 		upgradeMachine(c, machine, current)
 	}
+	var printers []*supervisor.Process
 	for _, machine := range []string{machineNames[1], machineNames[0]} {
 		c.transferLeaders(current, machine)
 		payments.requireReplies(mixedDebit)
 		payments.requireRefusals()
-		payments.requireNoFeed()
+		payments.requireNoFeed(c, machine)
+		printers = append(printers, testcluster.StartCommand(t, "feed", "--config", c.getPath("cluster.toml")))
 	}
 	c.waitForMembers(func(_ int, member memberStatus) error {
 		require.Zero(t, member.Status.Metrics.Events["state-diverged"], "divergences of node %d", member.ID)
@@ -78,6 +81,10 @@ func TestPaymentsBeginOnceEveryMachineIsUpgraded(t *testing.T) {
 	crashMachines(c, machineNames...)
 	payments.requireUpgraded()
 	payments.requireFeedOfUpgrade()
+	// Both began before the feed, under leaders of either build.
+	for _, printer := range printers {
+		testcluster.WaitForOutput(t, printer, `"request_id":"late-reversal"`)
+	}
 }
 
 // paymentChecker sends the same exchanges to every shard.

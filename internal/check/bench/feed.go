@@ -31,6 +31,7 @@ func (l *Load) followFeed(ctx context.Context) (*FeedResult, error) {
 		if err != nil {
 			return nil, err
 		}
+		checkpoint[batch.Shard] = batch.Cursor
 		now := time.Now()
 		for _, entry := range batch.Entries {
 			proposalTime, err := parseRecordTime(entry)
@@ -43,7 +44,7 @@ func (l *Load) followFeed(ctx context.Context) (*FeedResult, error) {
 			}
 		}
 		if batch.CompleteTime.Sub(l.startTime) >= l.getEndTime() {
-			if completeShards[batch.Shard] = true; len(completeShards) == store.CountShards() {
+			if completeShards[batch.Shard] = true; len(completeShards) == len(checkpoint) {
 				break
 			}
 		}

@@ -120,8 +120,9 @@ var paymentDefectCases = []defectCase{
 	{name: "hold that expires early", expected: LostWrite, newIntercept: changeFirstHold(func(h *mockHold) { h.deadline = time.Time{} }), adjust: func(o *Options) {
 		selectExpiry(o)
 		disableReads(o)
-		// Only a hold that is sent after the first reply can reveal it, and holds are sent during the warm-up.
-		o.WarmUp = 1900 * time.Millisecond
+		// Only a hold that is sent while no other on its card is unanswered can reveal it, and holds are sent during
+		// the warm-up. At the default rate, a latency above 2 ms makes all of them overlap.
+		o.WarmUp, o.WriteRate = 1900*time.Millisecond, 60
 	}},
 	{name: "hold that misses a key", expected: LostWrite, newIntercept: changeFirstHold(func(h *mockHold) { h.keys = h.keys[:2] }), adjust: func(o *Options) {
 		selectExpiry(o)

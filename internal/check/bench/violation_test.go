@@ -157,7 +157,8 @@ func TestWrongServerIsCaught(t *testing.T) {
 			}
 			// A read is stale only if it is sent after the reply to a write. A load that is stalled for its whole duration
 			// sends all requests before the first reply. Each attempt has a new mock, so that the preload proves no write.
-			for test.expected == StaleRead && len(result.Violations) == 0 && result.Writes.P50 > options.Duration/4 {
+			// WorkloadExpire measures no write, so its reads show the stall.
+			for test.expected == StaleRead && len(result.Violations) == 0 && max(result.Writes.P50, result.Reads.Max) > options.Duration/4 {
 				options.Addresses, options.Duration = startMockCluster(t, 2, !test.lacksDebit, test.newIntercept()).addresses[:1], 2*options.Duration
 				result = runTestLoad(t, options)
 			}

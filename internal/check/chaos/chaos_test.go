@@ -125,7 +125,7 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		scenario string
 		expected history.Promise
 	}{
-		"lease-from-ack":         {"late-acks", history.P3},
+		"lease-from-ack":         {"late-acks-idle", history.P3},
 		"query-ignores-commits":  {"stale-follower", history.P2},
 		"no-deduplication":       {"transfer", history.P7},
 		"transaction-reads-late": {"transfer", history.P1},
@@ -136,10 +136,6 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 			options := newTestOptions(t)
 			options.Executable, options.Environment = executable, []string{"LEASEKV_DEFECT=" + defect}
 			options.UsesGateways = defect == "transaction-reads-late"
-			if defect == "lease-from-ack" {
-				// With sequencing, the leader usually releases before a successor serves, which hides the overlong lease.
-				options.Environment = append(options.Environment, "LEASEKV_SEQUENCING=0")
-			}
 			checkStatus(t, runAndCheck(t, test.scenario, options), history.Violated, test.expected)
 		})
 	}
@@ -273,6 +269,9 @@ func TestMaintenanceKeepsThePromises(t *testing.T) {
 			options.ShardCount, options.ReplicaCount = 2, 3
 			report := runAndCheck(t, name, options)
 			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P7, history.P8, history.Expectations)
+			if name == "resize-faults" {
+				checkStatus(t, report, history.Passed, history.P9)
+			}
 			if err := report.GetError(); err != nil {
 				t.Error(err)
 			}

@@ -1,13 +1,14 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ type feedConsumer struct {
 	// finalTime follows the final reads. completeShards have delivered every write before it.
 	finalTime      atomic.Pointer[time.Time]
 	completeShards map[int]bool
+	isComplete     bool
 }
 
 // startFeedConsumer precedes the first write. finish follows the final reads.
@@ -44,7 +46,7 @@ func (w *workload) startFeedConsumer(ctx context.Context) (finish func(), err er
 	var done sync.WaitGroup
 	done.Go(func() {
 		random := rand.New(rand.NewPCG(s.options.Seed, 1<<32))
-		for ctx.Err() == nil && len(c.completeShards) < len(w.shards) {
+		for ctx.Err() == nil && !c.isComplete {
 			if err := c.consumeRecords(ctx, time.Duration(random.Int64N(int64(maxConsumerLifetime)))); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 				s.recordError(fmt.Errorf("follow the feed: %w", err))
 				return
@@ -58,7 +60,7 @@ func (w *workload) startFeedConsumer(ctx context.Context) (finish func(), err er
 		done.Wait()
 		s.updateRun(func(run *history.Run) {
 			for shard := range run.Shards {
-				run.Shards[shard].IsFeedComplete = c.completeShards[shard]
+				run.Shards[shard].IsFeedComplete = c.isComplete || c.completeShards[shard] && !s.movesSlots
 			}
 		})
 	}, nil
@@ -72,10 +74,13 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 		if err == nil {
 			err = c.recordBatch(&batch)
 		}
-		if finalTime := c.finalTime.Load(); finalTime != nil && batch.CompleteTime.After(*finalTime) {
+		if finalTime := c.finalTime.Load(); err == nil && finalTime != nil && batch.CompleteTime.After(*finalTime) {
+			var feedCount int
 			c.completeShards[batch.Shard] = true
+			feedCount, err = c.client.CountFeeds(ctx)
+			c.isComplete = len(c.completeShards) == feedCount
 		}
-		if err != nil || len(c.completeShards) == len(c.shards) {
+		if err != nil || c.isComplete {
 			return err
 		}
 		if position[batch.Shard] = batch.Cursor; time.Since(saveTime) >= consumerCheckpointInterval {
@@ -86,9 +91,10 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 }
 
 func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
-	keyPrefix := c.shards[batch.Shard].keyPrefix
 	for _, entry := range batch.Entries {
-		if !strings.Contains(string(entry.Data), keyPrefix) {
+		// A key stays in the history of its first shard when its slot moves.
+		shard := slices.IndexFunc(c.shards, func(w *shardWorkload) bool { return bytes.Contains(entry.Data, []byte(w.keyPrefix)) })
+		if shard < 0 {
 			continue
 		}
 		record, err := entry.DecodeRecord()
@@ -96,9 +102,9 @@ func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
 			return err
 		}
 		// The history lacks the write of acceptsPayments.
-		if record.Key != keyPrefix+"payments" {
+		if record.Key != c.shards[shard].keyPrefix+"payments" {
 			now := c.session.readClock()
-			c.recorder.Record(batch.Shard, history.Operation{
+			c.recorder.Record(shard, history.Operation{
 				Span: history.Span{Start: now, End: now}, Command: history.Consume, Outcome: history.Answered, RecordID: entry.ID, Record: &record,
 			})
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -47,7 +46,7 @@ func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, isRea
 	p := &prober{shardWorkload: w, node: node, isReadOnly: isReadOnly, becameLeader: make(chan struct{}, 1)}
 	dial := respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(w.session.cluster))
 	for ctx.Err() == nil {
-		dialContext, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
+		dialContext, cancel := context.WithTimeout(ctx, p.getReplyTimeout())
 		socket, err := dial(dialContext, node.GetClientAddress())
 		cancel()
 		waitForStart()
@@ -56,6 +55,11 @@ func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, isRea
 		}
 		clock.SleepUntilDone(ctx, p.getInterval())
 	}
+}
+
+// getReplyTimeout also limits a dial, because TLS and AUTH take four iterations of a lagging node's loop.
+func (p *prober) getReplyTimeout() time.Duration {
+	return p.session.scaleTimeout(leaderProbeTimeouts) + p.session.cluster.RequestTimeout
 }
 
 func (p *prober) getInterval() time.Duration {
@@ -119,8 +123,7 @@ func (p *prober) extendLeaderDeadline(now time.Duration) {
 func (p *prober) readReplies(socket net.Conn) iter.Seq2[resp.Reply, time.Duration] {
 	return func(yield func(resp.Reply, time.Duration) bool) {
 		var reader respconn.Reader
-		replyTimeout := p.session.scaleTimeout(leaderProbeTimeouts) + p.session.cluster.RequestTimeout
-		for socket.SetReadDeadline(time.Now().Add(replyTimeout)) == nil {
+		for socket.SetReadDeadline(time.Now().Add(p.getReplyTimeout())) == nil {
 			replies, err := reader.ReadReplies(socket)
 			now := p.session.readClock()
 			for _, reply := range replies {

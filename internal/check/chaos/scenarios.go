@@ -50,7 +50,7 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 func ListScenarios() []Scenario {
 	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listResizeScenarios(), listZoneScenarios(), listServiceScenarios())
 	for index := range scenarios {
-		scenarios[index].IsStandard, scenarios[index].followsFeed = true, !scenarios[index].movesSlots
+		scenarios[index].IsStandard, scenarios[index].followsFeed = true, true
 	}
 	return append(scenarios,
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule, followsFeed: true},
@@ -99,6 +99,8 @@ func listStandardScenarios() []Scenario {
 		{Name: "cut-leader", Description: "the leader is cut off from its peers, but not from clients", shardSteps: cutLeader, keepsProcesses: true},
 		{Name: "pause-leader", Description: "the leader is paused until it is deposed, and resumes cut off", shardSteps: pauseUntilDeposed, keepsProcesses: true},
 		{Name: "late-acks", Description: "acknowledgements arrive 0.5 E late, and then the leader's sends are cut", shardSteps: delayAcknowledgements, keepsProcesses: true},
+		// Writes start rounds, and unconfirmed rounds make the leader step down (L6) before an overlong lease would end.
+		{Name: "late-acks-idle", Description: "likewise, idle", shardSteps: delayAcknowledgements, isIdle: true, keepsProcesses: true},
 		{Name: "transfer", Description: "transfers, with the old leader hearing late and then cut off", shardSteps: transferAndCut, keepsProcesses: true},
 		{Name: "partial-cut", Description: "idle; a minority loses only its links to the leader; no election", shardSteps: cutMinorityFromLeader, isIdle: true, keepsProcesses: true},
 		{Name: "one-way-cut", Description: "the leader can send but hears nobody", shardSteps: cutInbound, keepsProcesses: true},

@@ -36,8 +36,8 @@ const (
 
 func listResizeScenarios() []Scenario {
 	return []Scenario{
-		{Name: "resize", Description: "the number of shards doubles and returns; no request fails", clusterSteps: resizeAndReturn, isPlanned: true, needsClientDriver: true, movesSlots: true},
-		{Name: "resize-faults", Description: "new nodes, movers, sources, targets and the configuration group fail during resizes, which finish by themselves", clusterSteps: resizeUnderFaults, needsClientDriver: true, movesSlots: true},
+		{Name: "resize", Description: "the number of shards doubles and returns; no request fails", clusterSteps: resizeAndReturn, isPlanned: true, needsClientDriver: true, movesSlots: true, followsFeed: true},
+		{Name: "resize-faults", Description: "new nodes, movers, sources, targets and the configuration group fail during resizes, which finish by themselves", clusterSteps: resizeUnderFaults, needsClientDriver: true, movesSlots: true, followsFeed: true},
 	}
 }
 

@@ -81,6 +81,9 @@ func writeReport(output io.Writer, result *bench.Result, f *failover) {
 	writeTable("All shards before the kill", nil, result.Options.WarmUp, killTime)
 	if len(f.otherShards) > 0 {
 		writeTable("Shards that lost a follower, from the kill on", f.otherShards, killTime, endTime)
+		if len(result.Options.Gateways) > 0 {
+			fmt.Fprintln(output, "These shards kept committing. Their debits waited because each connection pipelines those of all shards, and keeps their order.")
+		}
 	}
 	writeTable("Shards that lost their leader, from the kill on", f.affectedShards, killTime, endTime)
 

@@ -351,6 +351,52 @@ func TestBoundaryReadsPreserveTheVerdict(t *testing.T) {
 	}
 }
 
+func TestShortenedReadsPreserveTheVerdict(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	counts := map[porcupine.CheckResult]int{}
+	for range 3000 {
+		// The key holds 9, 8, 7 and 6 in turn.
+		operations := []*Operation{{Command: Create, Argument: 9, Value: Missing, Outcome: Answered}}
+		for index := range int64(3) {
+			write := []Operation{
+				{Command: Swap, Argument: 8 - index, Value: 9 - index},
+				{Command: CompareAndSwap, Argument: 8 - index, Expected: 9 - index, Value: 9 - index},
+				{Command: Debit, Argument: 1, Value: 8 - index, IsApproved: true},
+			}[random.IntN(3)]
+			start := 3 * float64(index+1)
+			write.Span, write.Outcome = newSpan(start, start+4*random.Float64()), []Outcome{Answered, Answered, Unknown}[random.IntN(3)]
+			operations = append(operations, &write)
+		}
+		for range 8 {
+			start := 12 * random.Float64()
+			// The writes among these change nothing, so they must shorten no read.
+			read := []Operation{{Command: Get}, {Command: Get}, {Command: CompareAndSwap, Expected: 99}, {Command: Debit, Argument: 99}}[random.IntN(4)]
+			read.Span, read.Outcome = newSpan(start, start+1+9*random.Float64()), Answered
+			read.Value = 9 - min(max(0, int64((start+5*random.Float64()-1)/3)), 3)
+			operations = append(operations, &read)
+		}
+		expected := porcupine.CheckOperationsTimeout(keyModel, convertOperations(operations), DefaultTimeout)
+		require.Equal(t, expected, checkLinearizability(operations, DefaultTimeout), "operations %v", operations)
+		counts[expected]++
+	}
+	if counts[porcupine.Ok] < 100 || counts[porcupine.Illegal] < 100 {
+		t.Errorf("expected at least 100 histories of each kind, actual %v", counts)
+	}
+}
+
+func TestCheckPassesRepliesThatArriveLate(t *testing.T) {
+	s := newValidSample()
+	const valueCount = 300
+	for value := range int64(valueCount) {
+		// Each read starts while its value is being replaced, and a stalled connection delivers all replies at once.
+		start := 1 + float64(value)/100
+		s.addSwap(start, start+0.005, value, value-1, Answered)
+		s.addRead(start+0.001, 9, value-1)
+	}
+	s.addFinalRead("key", valueCount-1)
+	checkFailures(t, s.checkHistory(t, 5*time.Second), failures{})
+}
+
 func TestCheckRejectsDamagedFiles(t *testing.T) {
 	for name, test := range map[string]struct {
 		file   string

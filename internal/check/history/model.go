@@ -30,7 +30,7 @@ func applyOperation(state int64, operation *Operation) (next, value int64, isApp
 	return state, state, false
 }
 
-func checkLinearizability(operations []*Operation, timeout time.Duration) porcupine.CheckResult {
+func convertOperations(operations []*Operation) []porcupine.Operation {
 	converted := make([]porcupine.Operation, len(operations))
 	for index, operation := range operations {
 		converted[index] = porcupine.Operation{Input: operation, Call: int64(operation.Start), Return: int64(operation.End)}
@@ -38,10 +38,42 @@ func checkLinearizability(operations []*Operation, timeout time.Duration) porcup
 			converted[index].Return = math.MaxInt64 // taking effect after everything else equals never
 		}
 	}
+	return converted
+}
+
+func checkLinearizability(operations []*Operation, timeout time.Duration) porcupine.CheckResult {
+	converted := convertOperations(operations)
 	if len(operations) > 0 && operations[0].Command == Pay {
 		return porcupine.CheckOperationsTimeout(paymentModel, append(converted, listExpiries(operations)...), timeout)
 	}
+	shortenLateReads(converted)
 	return porcupine.CheckOperationsTimeout(keyModel, converted, timeout)
+}
+
+// shortenLateReads ends each read no later than the answered write that replaced its value. No key holds a value twice, so the
+// read must precede that write. Otherwise a search that passes the write first explores all later orders before it backtracks.
+func shortenLateReads(operations []porcupine.Operation) {
+	replacementTimes := map[int64]int64{}
+	for _, converted := range operations {
+		if operation := converted.Input.(*Operation); operation.Outcome == Answered {
+			previous := operation.Value
+			if operation.IsApproved {
+				previous += operation.Argument
+			}
+			if next, _, _ := applyOperation(previous, operation); next != previous {
+				replacementTimes[previous] = converted.Return
+			}
+		}
+	}
+	for index := range operations {
+		read := &operations[index]
+		if operation := read.Input.(*Operation); operation.Command == Get && operation.Outcome == Answered {
+			// A read that starts after that write has ended remains illegal.
+			if endTime, isReplaced := replacementTimes[operation.Value]; isReplaced {
+				read.Return = max(read.Call, min(read.Return, endTime))
+			}
+		}
+	}
 }
 
 // selectBoundaryReads keeps, for each value, the answered read that ended first and the one that

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -33,7 +34,32 @@ func (o *Operation) showsEndOf(hold ledger.Request) bool {
 		slices.ContainsFunc([]string{"[expired ", "[captured ", "[voided "}, func(prefix string) bool { return strings.HasPrefix(string(o.Reply), prefix) })
 }
 
-// listExpiries returns an event for each short hold, since no client sends its expiry. That precedes the first reply
+// findLastOutcomes returns, for each request, the latest start of an OUTCOME that was answered with status.
+func findLastOutcomes(operations []*Operation, status string) map[ledger.Request]time.Duration {
+	startTimes := map[ledger.Request]time.Duration{}
+	for _, o := range operations {
+		if o.Outcome == Answered && o.Payment.Name == ledger.Outcome && strings.HasPrefix(string(o.Reply), "["+status+" ") {
+			startTimes[o.Payment.GetRequest()] = max(startTimes[o.Payment.GetRequest()], o.Start)
+		}
+	}
+	return startTimes
+}
+
+// postponeUnknownWrites lets an unanswered write start with the last OUTCOME that has not found its request ID, which it must follow.
+// Otherwise the search tries it at every earlier position, and finds the contradiction only at that read.
+func postponeUnknownWrites(operations []*Operation) []*Operation {
+	operations, startTimes := slices.Clone(operations), findLastOutcomes(operations, "unknown")
+	for index, operation := range operations {
+		if operation.Outcome != Answered {
+			postponed := *operation
+			postponed.Start = max(operation.Start, startTimes[operation.Payment.GetRequest()])
+			operations[index] = &postponed
+		}
+	}
+	return operations
+}
+
+// listExpiries returns an event for each short hold, since no client sends its expiry. That follows each OUTCOME that shows it open, and precedes the first reply
 // in which the hold has ended, and the final read, for which the workload waits. The simulator checks that it is not early.
 func listExpiries(operations []*Operation) (expiries []porcupine.Operation) {
 	startTimes, isApproved := map[ledger.Request]int64{}, map[ledger.Request]bool{}
@@ -47,7 +73,9 @@ func listExpiries(operations []*Operation) (expiries []porcupine.Operation) {
 		}
 		isApproved[hold] = isApproved[hold] || isAnswered
 	}
+	heldTimes := findLastOutcomes(operations, "held")
 	for hold, start := range startTimes {
+		start = max(start, int64(heldTimes[hold]))
 		end := int64(math.MaxInt64)
 		for _, operation := range operations {
 			if operation.IsFinal && isApproved[hold] {
@@ -85,7 +113,7 @@ func (c *shardChecker) checkPaymentGroup(name string, operations []*Operation) {
 	if !slices.ContainsFunc(writes, func(o *Operation) bool { return o.IsFinal }) {
 		c.addFinding(P8, Inconclusive, c.report.Run.Duration, "the keys %q have no final read", name)
 	}
-	promise, result := P2, checkLinearizability(operations, c.timeout)
+	promise, result := P2, checkLinearizability(postponeUnknownWrites(operations), c.timeout)
 	if result == porcupine.Ok {
 		return
 	}

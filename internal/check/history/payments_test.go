@@ -46,6 +46,9 @@ func TestCheckAttributesEachAnomalyOfAPayment(t *testing.T) {
 		"void that does not block":   {[]step{newHold(ledger.LongHold, ""), {void, blocked}}, "[70 70]", failures{P8: Violated}},
 		"read of half of a payment":  {[]step{longHold, {read, "[70 100]"}}, "[70 70]", failures{P2: Violated}},
 		"stale outcome after expiry": {[]step{shortHold, {read, "[100 100]"}, {outcome, "[held 0 0 30 30 authorize]"}}, "[100 100]", failures{P2: Violated}},
+		"late unanswered hold":       {[]step{newHold(ledger.LongHold, ""), {outcome, "[unknown 0 0 0 0 nil]"}}, "[70 70]", failures{}},
+		"stale unknown outcome":      {[]step{newHold(ledger.LongHold, ""), {read, "[70 70]"}, {outcome, "[unknown 0 0 0 0 nil]"}}, "[70 70]", failures{P2: Violated}},
+		"expiry after an outcome":    {[]step{shortHold, {outcome, "[held 0 0 30 30 authorize]"}}, "[100 100]", failures{}},
 		"unanswered final read":      {[]step{longHold}, "", failures{P8: Inconclusive}},
 	} {
 		t.Run(name, func(t *testing.T) {

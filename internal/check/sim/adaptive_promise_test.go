@@ -184,3 +184,37 @@ func TestRestartedMajorityWritesSoonIfAllNodesRunAndTheLeaderReleases(t *testing
 		require.Less(t, c.measureReplacement(nil, time.Minute), 2*time.Second, "seed %d", c.seed)
 	})
 }
+
+// The assumed promises take one of the two election timeouts of P5, so the first election must succeed.
+func TestRestartedMajorityUnderLagElectsAtTheFirstCampaign(t *testing.T) {
+	forEachShardWithTiming(t, newAdaptiveTiming(), func(c *cluster, leader *node) {
+		losePower(c, leader)
+		for _, n := range c.listOtherNodes(leader) {
+			n.endProcess(exitPowerLoss, c.random.drawUniform(0, 3*reportedLoopLag))
+		}
+		c.lagAllNodes(reportedLoopLag)
+		campaignPath := getEventPath(raft.EventCampaignStarted)
+		previousCount := c.paths[campaignPath]
+		require.True(t, c.runUntil(2*c.scaleTimeout(1), func() bool { return slices.ContainsFunc(c.nodes, (*node).isServing) }), "seed %d", c.seed)
+		require.Equal(t, 1, c.paths[campaignPath]-previousCount, "seed %d", c.seed)
+	})
+}
+
+// A follower campaigns when its promise expires, just before the late heartbeat renews the promises of the others.
+func TestLaggingLeaderIsNotElectedAgainAfterAHigherTerm(t *testing.T) {
+	const loopLag = 400 * time.Millisecond
+	forEachShardWithTiming(t, newAdaptiveTiming(), func(c *cluster, leader *node) {
+		term := c.newestTerm
+		leader.slowDownFor(slowdown{loopLag: loopLag}, never)
+		c.runFor(2 * loopLag)
+		drawElement(c.random, c.listOtherNodes(leader)...).receiveMessage(raft.Message{
+			Type: raft.MessageVoteResponse, From: leader.id, Term: term + 1, VoteResponse: &raft.VoteResponse{IsRejected: true},
+		})
+		hasNewLeader := func() bool {
+			current := c.findLeader()
+			return current != nil && current.process.replica.GetStatus().Term > term
+		}
+		require.True(t, c.runUntil(time.Minute, hasNewLeader), "seed %d", c.seed)
+		require.NotEqual(t, leader.id, c.findLeader().id, "seed %d", c.seed)
+	})
+}

@@ -32,7 +32,7 @@ var serviceDefects = []*bool{
 // sequencingDefects have no effect without Options.UsesSequencing.
 var sequencingDefects = []*bool{
 	&defect.BothAppend, &defect.SendBeforePublish, &defect.PermitTimeStands, &defect.PermitNeverExpires, &defect.StreamContinues,
-	&defect.ReadIgnoresSequenced, &defect.SharedReadIgnoresSequenced, &defect.ScriptIgnoresSequenced,
+	&defect.ReadIgnoresSequenced, &defect.SharedReadIgnoresSequenced, &defect.SharedReadIgnoresSequencedTime, &defect.ScriptIgnoresSequenced,
 }
 
 // TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted

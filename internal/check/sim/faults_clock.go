@@ -47,7 +47,10 @@ func (i *faultGenerator) stepClocks(target *node, duration time.Duration) bool {
 	}
 	target.recordClockGain(sources...)
 	target.isolateClockFault()
-	i.runIntoStreams(i.computeCommitTime())
+	if i.options.UsesSequencing {
+		i.scheduleStreams(4, 0)
+		i.runFor(i.computeCommitTime())
+	}
 	i.scheduleWrites(2, 0)
 	return true
 }

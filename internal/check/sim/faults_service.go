@@ -191,8 +191,8 @@ func (i *faultGenerator) damageSharedLog(target *node, _ time.Duration) bool {
 	choice := i.random.IntN(5)
 	s.killProcess(0)
 	if choice == 0 {
-		// Only the boot record exposes this.
 		target.endProcess(exitKill, 0)
+		target.needsBootRecord = true
 		volume.RollBack(path, image)
 	} else {
 		target.endProcess(drawElement(i.random, exitKill, exitPowerLoss), 0)

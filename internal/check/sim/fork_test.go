@@ -21,6 +21,8 @@ const forkSeedCount = 30
 // other nodes elect a leader without it. The checks apply from the contact between the two sides.
 type fork struct {
 	*divergence
+	// pausesServices stalls the services of the holders after the erased write.
+	pausesServices  bool
 	holders, forked []*node
 	erasedIndex     raft.Index
 	// earlierWriteCount is the number of further writes that eraseLastWrite erases.
@@ -205,6 +207,11 @@ func (f *fork) restartHoldersIntoFork(kind exitKind, delay time.Duration) {
 	f.eraseLastWrite(func() {
 		// Without messages, no follower learns of the confirmation, and no later entry stores the commit.
 		f.cutLinks(never, func(_, _ *node) bool { return true })
+		for _, holder := range f.holders {
+			if s := holder.getService(); s != nil && f.pausesServices {
+				s.pausedUntil = never
+			}
+		}
 		f.runFor(delay)
 		for _, holder := range f.holders {
 			holder.endProcess(kind, never)

@@ -14,6 +14,7 @@ var grantScenarios = map[string]forkScenario{
 	"only a former voter answers":        {5, (*fork).writeWithFormerVoter, []string{"former-voter-counts"}},
 	"only a replaced directory answers":  {3, (*fork).readWithReplacedDirectory, []string{"round-ignores-generation"}},
 	"power loss directly after a replay": {3, (*fork).cutPowerAfterReplay, []string{"replay-unsynced"}},
+	"power loss after services stall":    {5, func(f *fork) { f.earlierWriteCount, f.pausesServices = 2, true; f.meetHoldersAfterCommitDelay() }, []string{"stalled-commit-unstored"}},
 }
 
 func TestGrantScenarios(t *testing.T) {

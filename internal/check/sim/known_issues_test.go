@@ -139,3 +139,31 @@ func TestKnownIssueShortOutageCostsTwoSnapshots(t *testing.T) {
 	}
 	require.Equal(t, 2, snapshotCount)
 }
+
+// journal/adaptive-promise.md
+func TestKnownIssueOnsetOfLagInterruptsTheLeaseOfTheFastProfile(t *testing.T) {
+	t.Parallel()
+	for _, timing := range []raft.Timing{raft.NewDefaultTiming(), newAdaptiveTiming()} {
+		forEachShardWithTiming(t, timing, func(c *cluster, leader *node) {
+			c.lagAllNodes(reportedLoopLag)
+			hasLostLease := c.runUntil(2500*time.Millisecond, func() bool { return !leader.isServing() })
+			require.Equal(t, timing.IsAdaptive(), hasLostLease, "seed %d", c.seed)
+		})
+	}
+}
+
+// A change of any message changes what a seed does, so one that passes proves no fix, and is skipped. A sweep finds others.
+func TestKnownIssueRareSeedsMissATimeLimit(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		"catch-up on a full link": 1000090613381, "leader with three faults": 1000090573743, "reads without a leader": 1000090569721, "removed member": 90038986,
+	} {
+		t.Run(name, func(t *testing.T) {
+			violation := Run(seed, Options{}).Violation
+			if violation == nil {
+				t.Skipf("seed %d no longer reaches the trigger", seed)
+			}
+			require.Equal(t, CheckLiveness, violation.Check, "%v", violation)
+		})
+	}
+}

@@ -59,6 +59,9 @@ type node struct {
 	isDiskFull   bool
 	// isDamaged is true from the damage to a disk until its node is durably a voter again.
 	isDamaged bool
+	// needsBootRecord is true from a rollback that only the boot record exposes until a process has loaded. A reboot
+	// in that time would make it the block-level rollback of faults_rollback.go, which has weaker promises.
+	needsBootRecord bool
 	// mayBeSuperseded is true while a recovery of another directory with this ID may still take effect.
 	mayBeSuperseded bool
 	// lastGenerations holds, by node ID, the generations in the log of the last process that had loaded it.
@@ -228,6 +231,9 @@ func (n *node) startProcess() {
 // endProcess ends the process, if any, and starts the next one after downtime.
 func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	c, p := n.cluster, n.process
+	if n.needsBootRecord = n.needsBootRecord && !n.isLoaded(); n.needsBootRecord {
+		kind = exitKill
+	}
 	c.writeTrace("%v exits: %s", n, [...]string{"kill", "reboot", "power loss"}[kind])
 	for _, peer := range c.nodes {
 		n.lastGenerations[peer.id] = n.getRecordedGeneration(peer.id)

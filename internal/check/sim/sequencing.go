@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+	"github.com/bellhaven-pay/leasekv/internal/shard/sharedread"
 )
 
 const (
@@ -28,8 +29,12 @@ var errDeclined = errors.New("the service has declined the write")
 var sequencingFaults = []fault{{"clock-step-under-permit", 8, (*faultGenerator).stepClocksUnderPermit}}
 
 func (i *faultGenerator) stepClocksUnderPermit(_ *node, duration time.Duration) bool {
-	i.openGrants()
-	i.runFor(6 * i.computeCommitTime()) // The service then sees the step before the leader does.
+	i.runFor(2 * i.settings.Timing.HeartbeatInterval)
+	for range 3 {
+		i.startSteadyWrites(2, i.computeCommitTime())
+		i.runFor(i.computeCommitTime())
+	}
+	i.runFor(2 * i.computeCommitTime()) // The service then sees the step before the leader does.
 	leader := i.findLeader()
 	return leader != nil && i.stepClocks(leader, duration)
 }
@@ -200,6 +205,10 @@ func (w *workload) runIntoStreams(span time.Duration) {
 		// Log time, and with it the permit, waits for the first heartbeats of a term.
 		w.runFor(w.random.drawUniform(0, 2*w.settings.Timing.HeartbeatInterval))
 	}
+	expiring := newSetCommand(expiringKey, strconv.AppendInt(nil, int64(len(w.writes)), 10))
+	expiring.TTL = w.random.drawUniform(span/8, span/2)
+	attempt := w.newAttempt(w.registerWrite(expiring), 0)
+	w.scheduleRequest(w.random.drawUniform(0, span/3), func() { w.sendPipeline([]request{attempt}, 0) })
 	for range 3 {
 		w.scheduleStreams(6, span)
 	}
@@ -214,9 +223,10 @@ func (w *workload) runIntoStreams(span time.Duration) {
 type sentEntries struct {
 	grant   grant.ID
 	entries map[raft.Index]raft.Entry
-	// announcedKeys holds the entries up to commit.
-	commit        raft.Index
-	announcedKeys kv.PendingKeys
+	// commit is the highest that the service has announced. announcedKeys holds the entries up to addedIndex, which
+	// starts before the first entry that was sent, and follows commit from there.
+	commit, addedIndex raft.Index
+	announcedKeys      kv.PendingKeys
 }
 
 // checkSentEntries requires that a service sends only one entry for each index under a grant, even if none commits.
@@ -233,10 +243,10 @@ func (s *serviceProcess) checkSentEntries(message *grant.Message) {
 		if previous, found := sent.entries[entry.Index]; found && previous.Checksum != entry.Checksum {
 			s.node.cluster.reportViolation(CheckDurability, "the service of %v sends two different entries at index %d", s.node, entry.Index)
 		}
-		sent.entries[entry.Index], sent.commit = entry, cmp.Or(sent.commit, entry.Index-1)
+		sent.entries[entry.Index], sent.addedIndex = entry, cmp.Or(sent.addedIndex, entry.Index-1)
 	}
-	for ; sent.commit != 0 && sent.commit < message.Commit; sent.commit++ {
-		if entry, found := sent.entries[sent.commit+1]; found {
+	for sent.commit = max(sent.commit, message.Commit); sent.addedIndex != 0 && sent.addedIndex < sent.commit; sent.addedIndex++ {
+		if entry, found := sent.entries[sent.addedIndex+1]; found {
 			sent.announcedKeys.AddEntry(&entry)
 		}
 	}
@@ -245,8 +255,36 @@ func (s *serviceProcess) checkSentEntries(message *grant.Message) {
 // checkAnnouncedWrites requires that a read of key, which was not held, omits no write whose commit the service has announced.
 func (t *sharedTable) checkAnnouncedWrites(key string) {
 	n := t.process.node
-	if s := t.service; s != nil && n.process == t.process && n.offeredGrants[s.sent.grant] == (offeredGrant{t.process, t.term}) &&
-		s.sent.announcedKeys.IsWrittenAfter([]byte(key), t.process.replica.GetStatus().AppliedIndex) {
-		n.cluster.reportViolation(CheckConfirmation, "the service of %v serves %s without a write up to its announced commit %d", n, key, s.sent.commit)
+	if sent := t.findSentEntries(); sent != nil && sent.announcedKeys.IsWrittenAfter([]byte(key), t.process.replica.GetStatus().AppliedIndex) {
+		n.cluster.reportViolation(CheckConfirmation, "the service of %v serves %s without a write up to its announced commit %d", n, key, sent.commit)
+	}
+}
+
+// findSentEntries returns nil unless the service has last sent entries for the running owner of the table.
+func (t *sharedTable) findSentEntries() *sentEntries {
+	if n, s := t.process.node, t.service; s != nil && n.process == t.process && n.offeredGrants[s.sent.grant] == (offeredGrant{t.process, t.term}) {
+		return &s.sent
+	}
+	return nil
+}
+
+// expiringKey is outside the model, and expires amid sequenced writes. expiringKeyIndex is its sharedRead.keyIndex.
+const expiringKey, expiringKeyIndex = fillerPrefix + "0", -1
+
+func (t *sharedTable) addExpiringRead() {
+	if t.process.node.cluster.options.UsesSequencing && !t.isExpiringKeyQueued && !t.hasUsedRound {
+		read := sharedRead{keyIndex: expiringKeyIndex, startRunCount: t.runCount}
+		t.isExpiringKeyQueued = t.queue.AddRequest(t.reader, [][]byte{[]byte(expiringKey)}, sharedread.Untimed, read)
+	}
+}
+
+// checkExpiringRead is checkAnnouncedWrites for the log time of that commit.
+func (t *sharedTable) checkExpiringRead(read *sharedRead, result *sharedread.Result) {
+	n, sent := t.process.node, t.findSentEntries()
+	if t.isExpiringKeyQueued = false; sent == nil || result.Status != readlink.StatusAnswered || read.startRunCount != t.runCount {
+		return
+	}
+	if entry, found := sent.entries[sent.commit]; found && t.process.replica.GetState().ExpiresBy([]byte(expiringKey), entry.Time) && entry.Index > t.process.replica.GetStatus().AppliedIndex {
+		n.cluster.reportViolation(CheckConfirmation, "the service of %v serves %s, which its announced commit %d expires", n, expiringKey, sent.commit)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -30,6 +31,8 @@ type serviceProcess struct {
 	write         *storage.SharedWrite
 	isWriteSynced bool
 	pausedUntil   time.Duration
+	// alarmTime is the true time at which the node is asked for a checkpoint.
+	alarmTime clock.Instant
 }
 
 // getService returns the process that accepts nodes, or nil. The earlier ones of n.services are replaced, but still run.
@@ -58,7 +61,7 @@ func (n *node) startServiceWithLog(blockCount int64) {
 	}
 	c.writeTrace("%v starts a service with %s", n, log.GetReference().Path)
 	s.log, s.commits, n.services = log, &grant.CommitTable{WakeService: s.wakeProcess}, append(n.services, s)
-	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, FinishWrite: finishStreamWrite, Logger: slog.New(storageLogHandler{n})})
+	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, FinishWrite: finishStreamWrite, UpdateAlarm: s.updateAlarm, Logger: slog.New(storageLogHandler{n})})
 	n.attachService()
 }
 
@@ -186,6 +189,20 @@ func (s *serviceProcess) flushOutput() {
 			})
 		})
 	}
+}
+
+// updateAlarm sets a timer of the kernel, which no pause of the process stops.
+func (s *serviceProcess) updateAlarm() {
+	n, c := s.node, s.node.cluster
+	previous, deadline := s.alarmTime, s.service.UpdateStorageDeadline(clock.Instant(c.now))
+	if s.alarmTime = deadline; deadline == previous || deadline == clock.Never {
+		return
+	}
+	c.scheduleTask(max(time.Duration(deadline)-c.now, 0), func() {
+		if p := n.process; s.alarmTime == deadline && p != nil && p.service == s {
+			n.postTask(p.store.RequestCheckpoint)
+		}
+	})
 }
 
 func (s *serviceProcess) writeBatch() {

@@ -43,8 +43,9 @@ type sharedTable struct {
 	bootCount int
 	queue     *sharedread.Queue[sharedRead]
 	// isQueued has an element for each of modelKeys, and isProbing is that of the probe.
-	isQueued  []bool
-	isProbing bool
+	isQueued            []bool
+	isProbing           bool
+	isExpiringKeyQueued bool
 	// timer and lastProbe belong to a client on another machine, whose clock is the slowest that the fault model allows.
 	timer     clientlease.Timer
 	lastProbe clientlease.Probe
@@ -138,6 +139,7 @@ func (t *sharedTable) runReads() {
 		}
 		t.isQueued[index] = t.isQueued[index] || !t.hasUsedRound && t.queue.AddRequest(t.reader, [][]byte{[]byte(key)}, read.window, read)
 	}
+	t.addExpiringRead()
 	t.queue.RunQueue()
 }
 
@@ -151,6 +153,8 @@ func (t *sharedTable) finishRead(read *sharedRead, result *sharedread.Result) {
 		if t.isProbing = false; isAnswered {
 			t.timer.HandleReport(*read.probe, result.Lease.Report)
 		}
+	} else if read.keyIndex == expiringKeyIndex {
+		t.checkExpiringRead(read, result)
 	} else if t.isQueued[read.keyIndex] = false; isAnswered && (read.window <= 0 || t.timer.AcceptReply(read.window, t.readClientClock())) {
 		t.checkRead(read, result)
 	}

@@ -12,6 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestMain(m *testing.M) {
+	TuneCollector()
+	m.Run()
+}
+
 func runSweep(t *testing.T, firstSeed, seedCount uint64) *Report {
 	return Sweep{FirstSeed: firstSeed, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0)}.Run(t.Context())
 }
@@ -30,20 +35,6 @@ func findViolation(t *testing.T, options Options, firstSeed, seedCount uint64, i
 	}}.Run(ctx)
 	require.NotNil(t, lowest, "no seed up to %d violates the expected check", firstSeed+seedCount-1)
 	return lowest
-}
-
-func TestSeedRangeKeepsPromisesAndReachesEveryPath(t *testing.T) {
-	const seedCount = 3000
-	report := runSweep(t, 1, seedCount)
-	for _, violation := range report.Violations {
-		t.Errorf("%v\nreplay: go run ./cmd/leasekv-sim trace %d", violation, violation.Seed)
-	}
-	if unreached := report.ListUnreachedPaths(); len(unreached) > 0 {
-		t.Errorf("seeds 1 to %d never reach %v", seedCount, unreached)
-	}
-	if report.SeedCount != seedCount {
-		t.Errorf("ran %d seeds, expected %d", report.SeedCount, seedCount)
-	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

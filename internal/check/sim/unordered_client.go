@@ -162,7 +162,10 @@ func (r *partialRead) checkReply(k *connection, actual result, err error) {
 	}
 	r.values = actual.values
 	c.observedVersion = max(c.observedVersion, r.checkValues(r.startVersion))
-	r.client.answered = append(r.client.answered, r)
+	// A former leader answers once a majority has reported no later commit, which shows that nobody had revealed one.
+	if r.client.process.node.isLeader() {
+		r.client.answered = append(r.client.answered, r)
+	}
 }
 
 // checkCommittedWrites verifies that the reply reflects the entries that were pending at its arrival, which a follower

@@ -30,6 +30,7 @@ type SlotReport struct {
 	// IsLeader is true if the node leads, and can answer reads.
 	IsLeader  bool              `json:"is_leader"`
 	Latencies traffic.Latencies `json:"latencies"`
+	FeedEnd   kv.FeedID         `json:"feed_end"`
 }
 
 // StepResult is the outcome of a step, with a report from after its execution.

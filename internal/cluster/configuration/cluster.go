@@ -23,7 +23,7 @@ func (d *Document) BuildCluster() (*topology.Cluster, error) {
 }
 
 func (d *Document) copySlots(cluster *topology.Cluster) {
-	cluster.Slots, cluster.SlotVersions = nil, nil
+	cluster.Slots, cluster.SlotVersions, cluster.FeedEnds = nil, nil, d.FeedEnds
 	for _, shard := range d.Shards {
 		cluster.Slots, cluster.SlotVersions = append(cluster.Slots, shard.Slots), append(cluster.SlotVersions, shard.SlotVersion)
 	}

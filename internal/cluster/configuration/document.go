@@ -67,6 +67,10 @@ type Document struct {
 	// These bound the layouts and the epochs of the shards that were retired, or may be soon.
 	LastRetiredRevision uint64
 	LastRetiredEpoch    raft.Epoch
+	// RemovedNodes have left their shard, or were retired with it, since the last plan that adds nodes. They may still hold their ports.
+	RemovedNodes []topology.Node
+	// FeedEnds is that of topology.Cluster.
+	FeedEnds []kv.FeedID
 }
 
 // Shard is one Raft group with data. Its ID is Layout.Shard.

@@ -121,6 +121,7 @@ var planFields = wire.TaggedFields[Plan]{
 	wire.NewUintField(33, math.MaxInt64, func(p *Plan) *time.Duration { return &p.RetirementDelay }),
 	wire.NewRepeatedField(41, func(p *Plan) *[]string { return &p.Machines }, textFields),
 	wire.NewUintField(42, math.MaxInt32, func(p *Plan) *int { return &p.FinishedMachineCount }),
+	wire.NewRepeatedField(43, func(p *Plan) *[]string { return &p.GroupInstanceIDs }, textFields),
 }
 
 var documentFields = wire.TaggedFields[Document]{
@@ -140,6 +141,11 @@ var documentFields = wire.TaggedFields[Document]{
 	wire.NewUintField(21, slot.Count, func(d *Document) *int { return &d.InitialShardCount }),
 	wire.NewUintField(22, math.MaxUint64, func(d *Document) *uint64 { return &d.LastRetiredRevision }),
 	wire.NewUintField(23, raft.MaxEpoch, func(d *Document) *raft.Epoch { return &d.LastRetiredEpoch }),
+	wire.NewRepeatedField(24, func(d *Document) *[]kv.FeedID { return &d.FeedEnds }, wire.TaggedFields[kv.FeedID]{
+		wire.NewUintField(1, math.MaxUint64, func(id *kv.FeedID) *uint64 { return &id.History }),
+		wire.NewUintField(2, math.MaxUint64, func(id *kv.FeedID) *uint64 { return &id.Number }),
+	}),
+	wire.NewRepeatedField(25, func(d *Document) *[]topology.Node { return &d.RemovedNodes }, nodeFields),
 }
 
 // Clone returns a deep copy.

@@ -55,6 +55,8 @@ type Plan struct {
 	// Machines restart in this order. The first FinishedMachineCount have done so.
 	Machines             []string
 	FinishedMachineCount int
+	// GroupInstanceIDs are those of the group's processes that ran on the next machine when its restart began.
+	GroupInstanceIDs []string
 	// Moves holds those that are not finished.
 	Moves []Move
 	// After the moves, the shards from ShardCount on are retired if they have no slots. A cancellation keeps PreviousShardCount.
@@ -239,6 +241,11 @@ func (d *Document) RecordLayout(shard int, layout topology.Layout) bool {
 	recorded := d.FindLayout(shard)
 	if recorded == nil || layout.GroupEpoch > d.Revision.Epoch || layout.Revision.Number <= recorded.Revision.Number && !defect.OlderLayoutRecorded {
 		return false
+	}
+	for _, node := range recorded.Nodes {
+		if layout.FindNode(node.ID) == nil && shard != GroupShard {
+			d.RemovedNodes = append(d.RemovedNodes, node)
+		}
 	}
 	layout.Nodes = slices.Clone(layout.Nodes)
 	*recorded = layout

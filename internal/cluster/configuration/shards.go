@@ -19,7 +19,7 @@ func (d *Document) GetInitialShardCount() int { return cmp.Or(d.InitialShardCoun
 
 // AddShard appends a shard without slots. It sets the revision of layout.
 func (d *Document) AddShard(layout topology.Layout) {
-	d.InitialShardCount = d.GetInitialShardCount()
+	d.InitialShardCount, d.RemovedNodes = d.GetInitialShardCount(), nil
 	layout.Revision, layout.GroupEpoch = topology.Revision{Number: d.LastRetiredRevision + 1, LastNodeID: layout.GetLastNodeID()}, d.Revision.Epoch
 	d.Shards, d.LastShardID = append(d.Shards, Shard{Layout: layout}), max(d.LastShardID, layout.Shard)
 	d.recordNodeID(layout.GetLastNodeID())
@@ -44,6 +44,7 @@ func (d *Document) RetireShards(minCount int) {
 		// A delayed step may still commit the next revision.
 		d.LastRetiredRevision = max(d.LastRetiredRevision, shard.Layout.Revision.Number+1)
 		d.LastRetiredEpoch = max(d.LastRetiredEpoch, shard.FoundingEpoch)
+		d.RemovedNodes = append(d.RemovedNodes, shard.Layout.Nodes...)
 	}
 	d.InitialShardCount, d.Shards = d.GetInitialShardCount(), d.Shards[:count]
 }

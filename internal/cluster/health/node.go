@@ -140,7 +140,7 @@ func (p *Problems) addRollbackEvidence(status *adminapi.NodeStatus) {
 	}
 	if len(state.TruncatedFiles) > 0 {
 		p.AddProblem(WritesReplaced, state.ID, "node %d has saved replaced writes that may have been acknowledged in %s "+
-			"(see docs/backup.md#saved-writes)", strings.Join(state.TruncatedFiles, ", "))
+			"(see docs/repair.md#saved-writes)", strings.Join(state.TruncatedFiles, ", "))
 	}
 }
 

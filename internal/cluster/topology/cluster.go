@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -66,6 +67,8 @@ type Cluster struct {
 	// Slots and their SlotVersions are indexed by shard. They are nil in a cluster file, whose shards own even ranges.
 	Slots        []slot.Set
 	SlotVersions []uint64
+	// FeedEnds holds kv.FeedStream.RetiredEnd for each number up to that of the highest retired shard. It is nil in a cluster file.
+	FeedEnds []kv.FeedID
 	// Incarnation identifies the init or full restore to which the layouts belong. It is 0 if that is
 	// unknown, and in a cluster that release 0.1.0 created.
 	Incarnation raft.HistoryID

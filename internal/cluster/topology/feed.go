@@ -13,3 +13,6 @@ const defaultFeedDivisor = 32
 func (c *Cluster) ComputeFeedCapacity() int64 {
 	return cmp.Or(c.FeedSize, min(kv.DefaultFeedCapacity, c.MemoryLimit/defaultFeedDivisor))
 }
+
+// CountFeeds includes the streams of retired shards.
+func (c *Cluster) CountFeeds() int { return max(c.ShardCount, len(c.FeedEnds)) }

@@ -114,6 +114,7 @@ func (c *Cluster) WithSettings(settings Settings) (*Cluster, error) {
 	result.ShardCount = c.ShardCount
 	result.Machines, result.Nodes, result.PreferredLeaders, result.Revisions, result.Slots = c.Machines, c.Nodes, c.PreferredLeaders, c.Revisions, c.Slots
 	result.BaseDirectory, result.Incarnation, result.Unconfirmed, result.SlotVersions = c.BaseDirectory, c.Incarnation, c.Unconfirmed, c.SlotVersions
+	result.FeedEnds = c.FeedEnds
 	b.checkMachinePorts()
 	return result, b.err
 }

@@ -68,7 +68,7 @@ func TestExactlyTheReportedTimesAreRestored(t *testing.T) {
 			"kill":     func(*rapid.T) { h.restartWriter() },
 			"expire": func(*rapid.T) {
 				requiredTime = max(requiredTime, h.now-20)
-				require.NoError(t, h.deleteExpired(h.ctx, h.now-20, testShardCount))
+				require.NoError(t, h.writer.deleteExpired(h.ctx, h.now-20))
 			},
 		})
 		synchronize(0)
@@ -117,7 +117,7 @@ func TestFormatVersion1IsRestored(t *testing.T) {
 	require.Equal(t, "2027-01-09T13:06:40.007Z", selection.CompleteTime.String())
 	actual := map[string]string{}
 	for shard := range testShardCount {
-		require.NoError(t, selection.VisitShard(h.ctx, shard, func(record kv.Record) error {
+		require.NoError(t, selection.VisitPart(h.ctx, shard, func(record kv.Record) error {
 			if record.Kind == kv.RecordKey {
 				actual[string(record.Key)] = string(record.Value)
 			}
@@ -189,7 +189,7 @@ func TestEncryptedArchiveResumesWithoutItsPrivateKey(t *testing.T) {
 	require.ErrorContains(t, err, "identity")
 	h.Identities, h.Recipients = identities, nil
 	h.requireRestored(Latest, h.getHashes())
-	_, err = h.openWriter(h.ctx, testSource, h.writer.slotMap)
+	_, err = h.openWriter(h.ctx, testSource)
 	require.ErrorContains(t, err, "encryption cannot be turned on or off")
 }
 
@@ -204,7 +204,7 @@ func TestWriterRefusesOtherWritersIncarnationsAndHistories(t *testing.T) {
 	require.NoError(t, h.writer.storeSegment(h.ctx, second), "a retry after a lost reply")
 	require.ErrorIs(t, first.storeSegment(h.ctx, firstSegment), errOtherWriter)
 	require.ErrorIs(t, h.writer.addBatch(client.FeedBatch{Cursor: "2000000000001-9"}), errNewHistory)
-	_, err := h.openWriter(h.ctx, Source{ClusterID: "test", Origin: 8}, h.writer.slotMap)
+	_, err := h.openWriter(h.ctx, Source{ClusterID: "test", Origin: 8})
 	require.ErrorContains(t, err, "use a new location")
 }
 
@@ -223,7 +223,7 @@ func TestRetentionDeletesOldObjectsAndLostBasesAreReplaced(t *testing.T) {
 		h.setValue("a", "1")
 		h.synchronizeArchive(h.now)
 	}
-	require.NoError(t, h.deleteExpired(h.ctx, h.now-3, testShardCount))
+	require.NoError(t, h.writer.deleteExpired(h.ctx, h.now-3))
 	actual, err := h.CheckObjects(h.ctx)
 	require.NoError(t, err)
 	require.Equal(t, &Report{Source: testSource, BaseCount: 3 * testShardCount, SegmentCount: 3, Restorable: []Interval{{h.now - 4, h.now}}}, actual)
@@ -236,17 +236,18 @@ func TestRetentionDeletesOldObjectsAndLostBasesAreReplaced(t *testing.T) {
 	h.requireRestored(Latest, h.getHashes())
 }
 
-func TestReplayRefusesAChangeOfSlots(t *testing.T) {
+func TestChangesUpToLatestRefuseAGap(t *testing.T) {
 	h := newHarness(t)
 	h.writeSample()
-	cursor := h.states[0].GetFeedEnd()
-	cursor.Number++
-	// This record has zero in every other field.
-	entry := client.FeedEntry{Data: []byte{3: byte(kv.OpSlotsIn), 8: 0}}
-	require.NoError(t, h.writer.addBatch(client.FeedBatch{Cursor: cursor.String(), Entries: []client.FeedEntry{entry}}))
-	h.flushSegment()
-	_, err := h.restoreHashes(Latest)
-	require.ErrorContains(t, err, "slots change")
+	startTime := h.now
+	for index := range 5 {
+		h.setValue("b", strings.Repeat(fmt.Sprint(index), kv.MinFeedCapacity/2))
+	}
+	require.Equal(t, 1, h.synchronizeArchive(0))
+	selection, err := h.SelectInterval(h.ctx, Interval{startTime, Latest}, t.TempDir())
+	require.NoError(t, err)
+	defer selection.Close()
+	require.ErrorContains(t, selection.VisitChanges(h.ctx, startTime, func(int, *kv.FeedRecord) error { return nil }), "has a gap")
 }
 
 func TestLeaderClockErrors(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -49,7 +50,7 @@ type Archiver struct {
 
 // NewArchiver continues or begins the archive. It refuses that of another incarnation.
 func NewArchiver(ctx context.Context, archive *Archive, options Options) (*Archiver, error) {
-	w, err := archive.openWriter(ctx, options.Source, options.Client.GetCluster().BuildSlotMap())
+	w, err := archive.openWriter(ctx, options.Source)
 	return &Archiver{Options: options, writer: w, copySlots: semaphore.NewWeighted(int64(options.Concurrency)), startTime: getCurrentTime()}, err
 }
 
@@ -68,13 +69,26 @@ func (a *Archiver) RunUntilDone(ctx context.Context) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for shard := range a.writer.slotMap.CountShards() {
-		group.Go(func() error { a.followShard(ctx, shard); return nil })
-		group.Go(func() error { a.renewBases(ctx, shard); return nil })
-	}
+	group.Go(func() error { a.discoverShards(ctx, group); return nil })
 	group.Go(func() error { a.enforceRetention(ctx); return nil })
 	group.Go(func() error { return a.writeSegments(ctx) })
 	return group.Wait()
+}
+
+// discoverShards starts the work for each present and future shard.
+func (a *Archiver) discoverShards(ctx context.Context, group *errgroup.Group) {
+	for followedCount := 0; ctx.Err() == nil; clock.SleepUntilDone(ctx, retryInterval) {
+		feedCount, err := a.FeedClient.CountFeeds(ctx)
+		if err != nil && ctx.Err() == nil {
+			a.Logger.Warn("cannot list the feeds, and will retry", "error", err)
+		}
+		for shard := followedCount; shard < feedCount; shard++ {
+			a.writer.addShard(shard)
+			group.Go(func() error { a.followShard(ctx, shard); return nil })
+			group.Go(func() error { a.renewBases(ctx, shard); return nil })
+		}
+		followedCount = max(followedCount, feedCount)
+	}
 }
 
 func (a *Archiver) writeSegments(ctx context.Context) error {
@@ -122,6 +136,8 @@ func (a *Archiver) followShard(ctx context.Context, shard int) {
 			return
 		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory):
 			a.Logger.Warn("the archive has a gap until the next base backup of the shard", "shard", shard, "cause", err)
+			fallthrough
+		case errors.Is(err, errNewShard):
 			for !a.writer.endChain(shard) && ctx.Err() == nil {
 				clock.SleepUntilDone(ctx, pollInterval)
 			}
@@ -155,7 +171,6 @@ func (a *Archiver) renewBases(ctx context.Context, shard int) {
 		}
 		if err := a.copyBase(ctx, id); err == nil {
 			interval = pollInterval
-			a.Logger.Info("stored a base backup", "shard", shard)
 		} else if ctx.Err() == nil {
 			interval = min(max(2*interval, retryInterval), maxBaseRetryInterval)
 			a.Logger.Warn("cannot store a base backup, and will retry", "shard", shard, "error", err)
@@ -175,19 +190,32 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 	defer file.Close()
 	options := a.Options.Options
 	options.Client = backup.FindNewestDocument(ctx, options.Client)
-	origin, err := backup.CopyShard(ctx, options, id.shard, fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+	switch cluster, skipped := options.Client.GetCluster(), (baseID{shard: id.shard, time: getCurrentTime(), chainID: id.chainID}); {
+	case id.shard >= cluster.CountFeeds():
+		return errors.New("the configuration does not list the shard yet")
+	case id.shard >= cluster.ShardCount: // It is retired, and a successor begins a new chain.
+		a.writer.recordBase(skipped, math.MaxUint64)
+		return nil
+	case cluster.IsShardStarting(id.shard) && !a.writer.hasArrivals(id.shard):
+		a.writer.recordBase(skipped, 0)
+		return nil
+	}
+	copied, err := backup.CopyShard(ctx, options, id.shard, fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
 	if err != nil {
 		return err
 	}
-	if id.time = getCurrentTime(); origin != a.Source.Origin {
-		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: restart the command with a new location", origin, a.Source)
+	if id.time = getCurrentTime(); copied.Origin != a.Source.Origin {
+		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: restart the command with a new location", copied.Origin, a.Source)
 	}
-	return a.writer.storeBase(ctx, id, backup.FetchConfiguration(ctx, options), file)
+	if err = a.writer.storeBase(ctx, id, copied, backup.FetchConfiguration(ctx, options), file); err == nil {
+		a.Logger.Info("stored a base backup", "shard", id.shard)
+	}
+	return err
 }
 
 func (a *Archiver) enforceRetention(ctx context.Context) {
 	for clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
-		err := a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention), a.writer.slotMap.CountShards())
+		err := a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention))
 		if err = errors.Join(err, a.writer.forgetMissingBases(ctx)); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot delete expired objects, and will retry", "error", err)
 		}

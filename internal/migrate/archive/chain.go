@@ -4,52 +4,156 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// chainReader follows one base through the segments. It alone decides which times that base can restore.
-type chainReader struct {
-	baseID
-	base *header
-	// cursor follows the last record of the base and of the accepted sections.
-	cursor kv.FeedID
-	// The base restores the times from its own to completeTime.
-	completeTime Time
-	// hasEnded is true once no further segment can continue the chain. err is set if damage is the cause.
+// chain is what consecutive, intact segments hold of one chain of the writer.
+type chain struct {
+	shard                     int
+	id                        uint64
+	start, end                kv.FeedID
+	firstSegment, lastSegment uint64
+	completeTime              Time
+	releases                  []release
+	// hasEnded is true once no further segment can continue it. err is set if damage is the cause.
 	hasEnded bool
 	err      error
 }
 
-func newChainReader(id baseID, base *header) *chainReader {
-	return &chainReader{baseID: id, base: base, cursor: base.cursor}
+// release is a slots-out. Every write that was acknowledged before absenceTime precedes it.
+type release struct {
+	slotEvent
+	absenceTime Time
 }
 
-// acceptSegment takes each segment in order. It returns the section that continues the chain, or nil. The
-// first one may begin with records that the base includes.
-func (c *chainReader) acceptSegment(s segment) *section {
-	if c.hasEnded || s.lastNumber < c.firstSegment {
-		return nil
+// span is the part of a chain in which its shard serves some slots.
+type span struct {
+	*chain
+	// first is the number of the slots-in, or of the record after the base. last is that of the slots-out, or 0.
+	first, last uint64
+}
+
+// lineage is the history of slots that share a base and all later moves.
+type lineage struct {
+	base  *base
+	slots slot.Set
+	spans []span
+	// The slots can be restored from the time of the base to completeTime.
+	completeTime Time
+	hasEnded     bool
+	err          error
+}
+
+// chainIndex follows bases through the headers of the segments. It alone decides which times can be restored.
+type chainIndex struct {
+	source Source
+	// chains holds those of each shard in order, and activations the slots-in of each move.
+	chains      map[int][]*chain
+	activations map[kv.MoveID]span
+	unusable    []segment
+	lastSegment uint64
+}
+
+func newChainIndex(source Source) *chainIndex {
+	return &chainIndex{source: source, chains: map[int][]*chain{}, activations: map[kv.MoveID]span{}}
+}
+
+// addSegment takes each segment in order. Unless visit is nil, it gets each section before that is added to its chain.
+func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
+	if x.lastSegment = s.lastNumber; s.err == nil {
+		s.err = s.checkSource(x.source)
 	}
-	if c.err = s.err; c.err == nil {
-		c.err = s.checkSource(c.base.Source)
+	if s.err != nil {
+		x.unusable, s.header = append(x.unusable, s), &header{}
 	}
-	if c.hasEnded = c.err != nil; c.hasEnded {
-		return nil
+	for index := range s.sections {
+		next := &s.sections[index]
+		c := x.findChain(s, next)
+		if visit != nil {
+			visit(c, next)
+		}
+		for _, event := range next.events {
+			if event.op == kv.OpSlotsOut {
+				c.releases = append(c.releases, release{event, c.completeTime})
+			} else {
+				x.activations[event.moveID] = span{chain: c, first: event.number}
+			}
+		}
+		c.end, c.lastSegment, c.completeTime = next.end, s.number, max(c.completeTime, next.completeTime)
 	}
-	index, found := slices.BinarySearchFunc(s.sections, c.shard, func(other section, shard int) int { return other.shard - shard })
-	if !found || s.sections[index].chainID != c.chainID {
-		// The first segment may have been in transit when the chain began.
-		c.hasEnded = s.number > c.firstSegment
-		return nil
+	for _, chains := range x.chains {
+		if c := chains[len(chains)-1]; !c.hasEnded && c.lastSegment < s.number {
+			c.hasEnded, c.err = true, s.err
+		}
 	}
-	next := &s.sections[index]
-	if countRecords(next.end) < countRecords(c.cursor) {
-		return nil
+}
+
+// findChain returns the chain that next continues or begins.
+func (x *chainIndex) findChain(s segment, next *section) *chain {
+	if chains := x.chains[next.shard]; len(chains) > 0 {
+		c := chains[len(chains)-1]
+		if !c.hasEnded && c.id == next.chainID {
+			if next.start == c.end {
+				return c
+			}
+			c.err = fmt.Errorf("the records %v to %v in %s do not continue %v", next.start, next.end, s.name, c.end)
+		}
+		c.hasEnded = true
 	}
-	if countRecords(next.start) > countRecords(c.cursor) || c.cursor != kv.FeedBeginning && next.end.History != c.cursor.History {
-		c.hasEnded, c.err = true, fmt.Errorf("the records %v to %v in %s do not continue %v", next.start, next.end, s.name, c.cursor)
-		return nil
+	c := &chain{shard: next.shard, id: next.chainID, start: next.start, firstSegment: s.number}
+	x.chains[next.shard] = append(x.chains[next.shard], c)
+	return c
+}
+
+// followBase divides slots, which b serves, by their later moves.
+func (x *chainIndex) followBase(b *base, slots slot.Set) []lineage {
+	// The first segment may have been in transit when the chain began.
+	l, firstNeeded := lineage{base: b, slots: slots, hasEnded: x.lastSegment > b.firstSegment}, b.firstSegment+1
+	index := slices.IndexFunc(x.chains[b.shard], func(c *chain) bool { return c.id == b.chainID && c.lastSegment >= b.firstSegment })
+	if index >= 0 {
+		firstNeeded = max(b.firstSegment, x.chains[b.shard][index].firstSegment)
 	}
-	c.cursor, c.completeTime = next.end, max(c.completeTime, next.completeTime)
-	return next
+	for _, s := range x.unusable {
+		if s.lastNumber >= b.firstSegment && s.number <= firstNeeded {
+			l.hasEnded, l.err = true, s.err
+			return []lineage{l}
+		}
+	}
+	if index < 0 {
+		return []lineage{l}
+	}
+	switch c, cursor := x.chains[b.shard][index], b.header.cursor; {
+	// The shard may have begun another history during the copy, which ends the chain.
+	case countRecords(c.end) < countRecords(cursor) || cursor != kv.FeedBeginning && c.end.History != cursor.History:
+		l.hasEnded, l.err = c.hasEnded, c.err
+	case countRecords(c.start) > countRecords(cursor):
+		l.hasEnded = true
+	default:
+		return x.followSpan(l, span{chain: c, first: countRecords(cursor) + 1}, 0)
+	}
+	return []lineage{l}
+}
+
+// followSpan extends l from the start of current, which the move with enteringID has begun.
+func (x *chainIndex) followSpan(l lineage, current span, enteringID kv.MoveID) (lineages []lineage) {
+	for _, out := range current.releases {
+		if out.number < current.first || out.moveID <= enteringID || !l.slots.Intersects(out.slots) {
+			continue
+		}
+		moved := l
+		moved.slots, l.slots = l.slots.ComputeIntersection(out.slots), l.slots.ComputeDifference(out.slots)
+		moved.spans, moved.completeTime = append(slices.Clip(l.spans), span{current.chain, current.first, out.number}), max(l.completeTime, out.absenceTime)
+		if next, isActivated := x.activations[out.moveID]; isActivated {
+			lineages = append(lineages, x.followSpan(moved, next, out.moveID)...)
+		} else {
+			moved.hasEnded, moved.err = current.err != nil, current.err
+			lineages = append(lineages, moved)
+		}
+	}
+	if len(l.slots) == 0 {
+		return lineages
+	}
+	l.spans, l.completeTime, l.hasEnded, l.err = append(slices.Clip(l.spans), current), max(l.completeTime, current.completeTime), current.hasEnded, current.err
+	return append(lineages, l)
 }

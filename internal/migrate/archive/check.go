@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"maps"
 	"math"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // Interval includes both of its times.
@@ -26,61 +26,82 @@ type Report struct {
 
 // CheckObjects verifies every byte of the archive. If it has Identities, it also decrypts each object.
 func (a *Archive) CheckObjects(ctx context.Context) (*Report, error) {
-	bases, err := a.listBases(ctx)
-	if err != nil || len(bases) == 0 {
+	ids, err := a.listBasesNewestFirst(ctx)
+	if err != nil || len(ids) == 0 {
 		return nil, cmp.Or(err, errNoBase)
 	}
-	ids := slices.Concat(slices.Collect(maps.Values(bases))...)
-	slices.SortFunc(ids, func(a, b baseID) int { return cmp.Compare(a.firstSegment, b.firstSegment) })
-	report, chains, shardCount := &Report{BaseCount: len(ids)}, make([]*chainReader, len(ids)), 1
+	report, bases, failures := &Report{BaseCount: len(ids)}, make([]base, len(ids)), make([]error, len(ids))
 	_ = adminclient.RunLimited(ctx, len(ids), prefetchCount, func(ctx context.Context, index int) error { // Only ctx can fail it.
-		base, err := a.readObject(ctx, ids[index].formatName(), a.verifyPayload)
-		if chains[index] = (&chainReader{baseID: ids[index], hasEnded: true, err: err}); base != nil {
-			chains[index] = newChainReader(ids[index], base)
-		}
+		b := &bases[index]
+		b.baseID = ids[index]
+		_, failures[index] = a.readObject(ctx, b.formatName(), func(h *header, stored io.Reader) error {
+			b.header = h
+			return a.verifyPayload(h, stored)
+		})
 		return nil
 	})
-	numbers, err := a.listSegments(ctx, ids[0].firstSegment)
+	first := slices.MinFunc(ids, func(a, b baseID) int { return cmp.Compare(a.firstSegment, b.firstSegment) }).firstSegment
+	numbers, err := a.listSegments(ctx, first)
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return nil, err
 	}
-	// A restore uses the newest base up to its time, so each base matters only until the next.
-	limits := map[baseID]Time{}
-	for _, shardBases := range bases {
-		limit := Latest
-		for _, id := range slices.Backward(shardBases) {
-			limits[id], limit = limit, id.time-1
-		}
+	if index := slices.IndexFunc(bases, func(b base) bool { return b.header != nil }); index >= 0 {
+		report.Source = bases[index].header.Source
 	}
-	var active []*chainReader
-	waiting := chains
-	for s := range a.readSegments(ctx, ids[0].firstSegment, numbers, a.verifyPayload) {
+	chains := newChainIndex(report.Source)
+	for s := range a.readSegments(ctx, first, numbers, a.verifyPayload) {
 		if err := context.Cause(ctx); err != nil {
 			return nil, err
 		}
 		report.addProblem(s.err)
-		for ; len(waiting) > 0 && waiting[0].firstSegment <= s.lastNumber; waiting = waiting[1:] {
-			active = append(active, waiting[0])
-		}
-		for _, chain := range active {
-			chain.acceptSegment(s)
-		}
-		active = slices.DeleteFunc(active, func(c *chainReader) bool { return c.hasEnded || c.completeTime >= limits[c.baseID] })
+		chains.addSegment(s, nil)
 	}
-	intervals := map[int][]Interval{}
-	for _, chain := range chains {
-		if report.addProblem(chain.err); chain.base != nil {
-			report.Source, shardCount = chain.base.Source, max(shardCount, chain.base.shardCount)
+	groups := []slotGroup{{slots: slot.NewFullSet(), limit: Latest}}
+	for index := range bases {
+		b := &bases[index]
+		// A restore stops at a base whose slots are unknown, so it counts as having all of them.
+		lineages := []lineage{{base: b, slots: slot.NewFullSet(), err: failures[index]}}
+		if b.header != nil {
+			lineages[0].slots, lineages[0].err = b.header.slots, cmp.Or(failures[index], b.header.checkSource(report.Source))
 		}
-		if chain.completeTime >= chain.time {
-			intervals[chain.shard] = append(intervals[chain.shard], Interval{chain.time, min(chain.completeTime, limits[chain.baseID])})
+		if lineages[0].err == nil {
+			lineages = chains.followBase(b, b.header.slots)
+		}
+		for _, l := range lineages {
+			report.addProblem(l.err)
+			groups = addLineage(groups, l)
 		}
 	}
 	report.SegmentCount, report.Restorable = len(numbers), []Interval{{0, math.MaxInt64}}
-	for shard := range shardCount {
-		report.Restorable = intersectIntervals(report.Restorable, mergeIntervals(intervals[shard]))
+	for _, group := range groups {
+		report.Restorable = intersectIntervals(report.Restorable, mergeIntervals(group.intervals))
 	}
 	return report, nil
+}
+
+// slotGroup holds slots that can be restored at the same times.
+type slotGroup struct {
+	slots     slot.Set
+	intervals []Interval
+	// A restore uses the newest base up to its time, so an older one matters only until limit.
+	limit Time
+}
+
+// addLineage takes the lineages of the bases, newest first. It divides the groups that l covers in part.
+func addLineage(groups []slotGroup, l lineage) []slotGroup {
+	for index, group := range groups {
+		if !group.slots.Intersects(l.slots) {
+			continue
+		}
+		if rest := group.slots.ComputeDifference(l.slots); len(rest) > 0 {
+			groups = append(groups, slotGroup{rest, slices.Clone(group.intervals), group.limit})
+		}
+		if last := min(l.completeTime, group.limit); last >= l.base.time {
+			group.intervals = append(group.intervals, Interval{l.base.time, last})
+		}
+		groups[index] = slotGroup{group.slots.ComputeIntersection(l.slots), group.intervals, l.base.time - 1}
+	}
+	return groups
 }
 
 func (r *Report) addProblem(err error) {

@@ -67,8 +67,9 @@ type header struct {
 	// The payload of a base is a configuration document of documentSize bytes, and a shard file with the records up to cursor.
 	documentSize int
 	cursor       kv.FeedID
-	shardCount   int
-	slots        slot.Set
+	// slots are those that the shard served. Unless shardCount is 0, they are its even share, and the file has no slot table.
+	shardCount int
+	slots      slot.Set
 }
 
 // section describes the records of one shard after start and up to end. Each is preceded by its length.
@@ -82,6 +83,29 @@ type section struct {
 	size         int
 	// records is the part of the payload, if that was decoded.
 	records []byte
+	// events describes each slots-in and slots-out among the records, so that moves can be followed without the private key.
+	events []slotEvent
+	// arrivalNumber is that of the chain's last slots-in or slots-reset up to end, or 0.
+	arrivalNumber uint64
+}
+
+type slotEvent struct {
+	number uint64
+	op     kv.Op
+	moveID kv.MoveID
+	slots  slot.Set
+}
+
+var rangeFields = wire.TaggedFields[slot.Range]{
+	wire.NewUintField(1, slot.Count-1, func(r *slot.Range) *int { return &r.First }),
+	wire.NewUintField(2, slot.Count-1, func(r *slot.Range) *int { return &r.Last }),
+}
+
+var eventFields = wire.TaggedFields[slotEvent]{
+	wire.NewUintField(1, math.MaxUint64, func(e *slotEvent) *uint64 { return &e.number }),
+	wire.NewUintField(2, kv.OpSlotsIn, func(e *slotEvent) *kv.Op { return &e.op }),
+	wire.NewUintField(3, math.MaxUint64, func(e *slotEvent) *kv.MoveID { return &e.moveID }),
+	wire.NewRepeatedField(4, func(e *slotEvent) *slot.Set { return &e.slots }, rangeFields),
 }
 
 var cursorFields = wire.TaggedFields[kv.FeedID]{
@@ -96,6 +120,8 @@ var sectionFields = wire.TaggedFields[section]{
 	wire.NewMessageField(4, func(s *section) *kv.FeedID { return &s.end }, cursorFields),
 	wire.NewUintField(5, Latest-1, func(s *section) *Time { return &s.completeTime }),
 	wire.NewUintField(6, maxSegmentSize, func(s *section) *int { return &s.size }),
+	wire.NewRepeatedField(7, func(s *section) *[]slotEvent { return &s.events }, eventFields),
+	wire.NewUintField(8, math.MaxUint64, func(s *section) *uint64 { return &s.arrivalNumber }),
 }
 
 var headerFields = wire.TaggedFields[header]{
@@ -108,10 +134,7 @@ var headerFields = wire.TaggedFields[header]{
 	wire.NewUintField(7, kv.MaxValueSize, func(h *header) *int { return &h.documentSize }),
 	wire.NewMessageField(8, func(h *header) *kv.FeedID { return &h.cursor }, cursorFields),
 	wire.NewUintField(9, slot.Count, func(h *header) *int { return &h.shardCount }),
-	wire.NewRepeatedField(10, func(h *header) *slot.Set { return &h.slots }, wire.TaggedFields[slot.Range]{
-		wire.NewUintField(1, slot.Count-1, func(r *slot.Range) *int { return &r.First }),
-		wire.NewUintField(2, slot.Count-1, func(r *slot.Range) *int { return &r.Last }),
-	}),
+	wire.NewRepeatedField(10, func(h *header) *slot.Set { return &h.slots }, rangeFields),
 }
 
 func (h *header) checkSource(expected Source) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -24,6 +25,8 @@ const (
 	testShardCount      = 2
 	testStartTime  Time = 1_799_500_000_000
 )
+
+var testSlotMap = slot.NewEvenMap(testShardCount)
 
 var testSource = Source{ClusterID: "test", Origin: 7}
 
@@ -89,7 +92,7 @@ func newHarness(t interface {
 
 func (h *harness) restartWriter() {
 	var err error
-	h.writer, err = h.openWriter(h.ctx, testSource, slot.NewEvenMap(testShardCount))
+	h.writer, err = h.openWriter(h.ctx, testSource)
 	require.NoError(h.t, err)
 }
 
@@ -102,7 +105,7 @@ func (h *harness) advanceTime(elapsed Time) {
 
 func (h *harness) applyCommand(command *kv.Command) {
 	h.advanceTime(1)
-	state := h.states[h.writer.slotMap.FindKeyShard(command.Keys[0])]
+	state := h.states[testSlotMap.FindKeyShard(command.Keys[0])]
 	batch := state.AppendStamp(nil, kv.Stamp{WallTime: kv.WallTime(h.now + h.leaderSkew), FeedCapacity: h.feedCapacity, EpochKey: 1})
 	require.NoError(h.t, state.ApplyBatch(wire.AppendBytes(batch, kv.AppendCommand(nil, command)), new(kv.Result), nil))
 }
@@ -158,7 +161,8 @@ func (h *harness) storeBases(minTime Time) {
 			return chunk, nil
 		}))
 		snapshot.Close()
-		require.NoError(h.t, h.writer.storeBase(h.ctx, id, []byte("document"), bytes.NewReader(file.Bytes())))
+		copied := backup.ShardCopy{EvenShardCount: testShardCount, SlotRuns: []kv.SlotRun{{Range: testSlotMap.GetSlots(shard)[0], State: kv.SlotServed}}}
+		require.NoError(h.t, h.writer.storeBase(h.ctx, id, copied, []byte("document"), bytes.NewReader(file.Bytes())))
 	}
 }
 
@@ -184,10 +188,10 @@ func (h *harness) restoreHashes(target Time) (hashes []uint64, err error) {
 		return nil, err
 	}
 	defer selection.Close()
-	for shard := range selection.CountShards() {
+	for shard := range selection.CountParts() {
 		state := kv.NewState()
 		defer state.Close()
-		if err := selection.replayShard(h.ctx, shard, state); err != nil {
+		if err := selection.replayPart(h.ctx, shard, state); err != nil {
 			return nil, err
 		}
 		hashes = append(hashes, state.GetDataHash())

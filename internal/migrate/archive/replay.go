@@ -36,9 +36,9 @@ func (b *timeBoundary) isInPrefix(record *kv.FeedRecord, receiveTime Time) (bool
 	return true, nil
 }
 
-// readBase passes the two parts of the base of shard to consume.
-func (s *Selection) readBase(ctx context.Context, shard *selectedShard, consume func(document []byte, shardFile io.Reader) error) error {
-	_, err := s.archive.readObject(ctx, shard.formatName(), func(h *header, stored io.Reader) error {
+// readBase passes the two parts of b to consume.
+func (s *Selection) readBase(ctx context.Context, b *base, consume func(document []byte, shardFile io.Reader) error) error {
+	_, err := s.archive.readObject(ctx, b.formatName(), func(h *header, stored io.Reader) error {
 		payload, err := h.decryptPayload(stored, s.archive.Identities)
 		if err != nil {
 			return err
@@ -52,13 +52,20 @@ func (s *Selection) readBase(ctx context.Context, shard *selectedShard, consume 
 	return err
 }
 
-// getStateTime returns the wall time that corresponds to the log time of a replayed shard.
-func (s *Selection) getStateTime(shard int) Time { return min(s.target, s.shards[shard].completeTime) }
+// getStateTime returns the wall time that corresponds to the log time of a replayed part.
+func (s *Selection) getStateTime(partIndex int) Time {
+	return min(s.target, s.parts[partIndex].completeTime)
+}
 
-// replayShard loads the data of a shard at the end of the interval into state, which must be new.
-func (s *Selection) replayShard(ctx context.Context, shardIndex int, state *kv.State) error {
-	shard := s.shards[shardIndex]
-	err := s.readBase(ctx, shard, func(_ []byte, shardFile io.Reader) error {
+// isWholeShard reports whether the replayed state of l has the even share of its shard, and nothing else.
+func (l *lineage) isWholeShard() bool {
+	return l.base.header.shardCount > 0 && slices.Equal(l.slots, l.base.header.slots) && l.spans[0].last == 0
+}
+
+// replayPart loads the data of a part at the end of the interval into state, which must be new. Its other slots are outdated.
+func (s *Selection) replayPart(ctx context.Context, partIndex int, state *kv.State) error {
+	part := &s.parts[partIndex]
+	err := s.readBase(ctx, part.base, func(_ []byte, shardFile io.Reader) error {
 		reader, err := shardfile.NewReader(shardFile)
 		if err != nil {
 			return err
@@ -72,23 +79,36 @@ func (s *Selection) replayShard(ctx context.Context, shardIndex int, state *kv.S
 	if err != nil {
 		return err
 	}
-	boundary, lastTime, logTimeLimit := timeBoundary{time: s.target}, shard.time, raft.LogTime(math.MaxInt64)
-	err = shard.visitRecords(ctx, func(record *kv.FeedRecord, part *spooledSection) error {
-		if isIncluded, err := boundary.isInPrefix(record, part.ReceiveTime); !isIncluded {
-			logTimeLimit = min(logTimeLimit, record.LogTime)
-			return err
-		}
-		if op := record.Changes[0].Op; op == kv.OpSlotsOut || op == kv.OpSlotsIn || op == kv.OpSlotsReset {
-			return fmt.Errorf("the shard's slots change at record %v, and this release cannot replay that", record.ID)
-		}
-		if lastTime = min(max(Time(record.WallTime), part.AbsenceTime), part.ReceiveTime); state.IsFeedActive() {
-			return state.ReplayFeedRecord(record)
-		}
-		state.ApplyFeedRecord(record, nil)
-		return nil
-	})
+	isWholeShard, lastTime, logTimeLimit := part.isWholeShard(), part.base.time, raft.LogTime(math.MaxInt64)
+	for index := 0; index < len(part.spans) && err == nil && logTimeLimit == math.MaxInt64; index++ {
+		current, boundary, timeOffset := part.spans[index], timeBoundary{time: s.target}, raft.LogTime(0)
+		expectedNumber := current.first
+		err = s.spools[current.chain].visitRecords(ctx, current.first, current.last, func(record *kv.FeedRecord, spooled *spooledSection) error {
+			if record.ID.Number != expectedNumber {
+				return fmt.Errorf("feed record %v does not have the expected number %d", record.ID, expectedNumber)
+			}
+			// The target's log time continues that of the slots-out. Rounding up keeps expiry times whole milliseconds.
+			if expectedNumber++; index > 0 && record.ID.Number == current.first {
+				timeOffset = raft.LogTime(time.Duration(state.GetTime()-record.LogTime).Truncate(time.Millisecond) + time.Millisecond)
+			}
+			record.LogTime += timeOffset
+			if isIncluded, err := boundary.isInPrefix(record, spooled.receiveTime); !isIncluded {
+				logTimeLimit = min(logTimeLimit, record.LogTime)
+				return err
+			}
+			switch lastTime = min(max(Time(record.WallTime), spooled.absenceTime), spooled.receiveTime); {
+			case !isWholeShard:
+				state.ApplySlotRecord(record, part.slots)
+			case state.IsFeedActive():
+				return state.ReplayFeedRecord(record)
+			default:
+				state.ApplyFeedRecord(record, nil)
+			}
+			return nil
+		})
+	}
 	// Lifetimes also elapse while a shard is idle. The writer's clock bounds lastTime, so a leader's slow clock cannot expire the request IDs.
-	idleDuration := time.Duration(max(0, s.getStateTime(shardIndex)-lastTime)) * time.Millisecond
+	idleDuration := time.Duration(max(0, s.getStateTime(partIndex)-lastTime)) * time.Millisecond
 	state.AdvanceTime(min(state.GetTime().AddDuration(idleDuration), logTimeLimit))
 	return cmp.Or(err, state.CheckIntegrity())
 }
@@ -96,10 +116,15 @@ func (s *Selection) replayShard(ctx context.Context, shardIndex int, state *kv.S
 // WriteBackup replays the shards in parallel, and writes their states as a temporary backup to the empty directory.
 func (s *Selection) WriteBackup(ctx context.Context, directory string, concurrency int) (*backup.Backup, error) {
 	manifest := &backup.Manifest{
-		ClusterID: s.ClusterID, Origin: s.Origin, StartTime: time.UnixMilli(int64(s.CompleteTime)).UTC(), Shards: make([]backup.ShardSummary, len(s.shards)),
+		ClusterID: s.ClusterID, Origin: s.Origin, StartTime: time.UnixMilli(int64(s.CompleteTime)).UTC(), Shards: make([]backup.ShardSummary, len(s.parts)),
+	}
+	if slices.ContainsFunc(s.parts, func(part lineage) bool { return !part.isWholeShard() }) {
+		for index, part := range s.parts {
+			manifest.Shards[index].Slots = part.slots.String()
+		}
 	}
 	// The replay of that shard verifies the object's checksum.
-	newest := slices.MaxFunc(s.shards, func(a, b *selectedShard) int { return cmp.Compare(a.time, b.time) })
+	newest := slices.MaxFunc(s.parts, func(a, b lineage) int { return cmp.Compare(a.base.time, b.base.time) }).base
 	err := s.readBase(ctx, newest, func(document []byte, _ io.Reader) error {
 		manifest.Configuration = append([]byte(nil), document...)
 		return nil
@@ -107,19 +132,20 @@ func (s *Selection) WriteBackup(ctx context.Context, directory string, concurren
 	if err != nil {
 		return nil, err
 	}
-	return backup.AssembleBackup(ctx, directory, manifest, concurrency, s.replayShard)
+	return backup.AssembleBackup(ctx, directory, manifest, concurrency, s.replayPart)
 }
 
-// GetStateTime returns the wall time of the records of VisitShard.
-func (s *Selection) GetStateTime(shard int) time.Time {
-	return time.UnixMilli(int64(s.getStateTime(shard)))
+// GetStateTime returns the wall time of the records of VisitPart.
+func (s *Selection) GetStateTime(partIndex int) time.Time {
+	return time.UnixMilli(int64(s.getStateTime(partIndex)))
 }
 
-// VisitShard visits a snapshot of shard at the end of the interval.
-func (s *Selection) VisitShard(ctx context.Context, shard int, visit func(kv.Record) error) error {
+// VisitPart visits a snapshot of a part at the end of the interval.
+func (s *Selection) VisitPart(ctx context.Context, partIndex int, visit func(kv.Record) error) error {
 	state := kv.NewState()
 	defer state.Close()
-	err := s.replayShard(ctx, shard, state)
+	visit = backup.FilterSlots(s.parts[partIndex].slots, visit)
+	err := s.replayPart(ctx, partIndex, state)
 	if err != nil {
 		return err
 	}
@@ -131,23 +157,4 @@ func (s *Selection) VisitShard(ctx context.Context, shard int, visit func(kv.Rec
 		err = cmp.Or(context.Cause(ctx), kv.DecodeSnapshotChunk(chunk, visit))
 	}
 	return err
-}
-
-// VisitChanges visits the records that the state at the end of the interval includes, and that at startTime does not, shard by shard.
-func (s *Selection) VisitChanges(ctx context.Context, startTime Time, visit func(shard int, record *kv.FeedRecord) error) error {
-	for _, shard := range s.shards {
-		start, end := timeBoundary{time: startTime}, timeBoundary{time: s.target}
-		err := shard.visitRecords(ctx, func(record *kv.FeedRecord, part *spooledSection) error {
-			isEarlier, startErr := start.isInPrefix(record, part.ReceiveTime)
-			isIncluded, endErr := end.isInPrefix(record, part.ReceiveTime)
-			if err := cmp.Or(startErr, endErr); err != nil || isEarlier || !isIncluded {
-				return err
-			}
-			return visit(shard.shard, record)
-		})
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", shard.shard, err)
-		}
-	}
-	return nil
 }

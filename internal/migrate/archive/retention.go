@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // forgetMissingBases makes a base due for each shard whose last one has disappeared, as with an unmounted volume.
@@ -20,40 +21,72 @@ func (w *writer) forgetMissingBases(ctx context.Context) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	maps.DeleteFunc(w.lastBases, func(shard int, id baseID) bool { return id == expected[shard] && !slices.Contains(actual[shard], id) })
+	maps.DeleteFunc(w.lastBases, func(shard int, id baseID) bool {
+		return id == expected[shard] && !slices.Contains(actual[shard], id) && id.firstSegment > 0
+	})
 	return nil
 }
 
 // deleteExpired deletes the objects that no restore to oldestTime or later needs. Bases go
 // first, so that an interruption leaves none without its segments.
-func (a *Archive) deleteExpired(ctx context.Context, oldestTime Time, shardCount int) error {
-	bases, err := a.listBases(ctx)
-	// The first base of a shard may be in progress, and need any segment.
-	if err != nil || len(bases) < shardCount {
+func (w *writer) deleteExpired(ctx context.Context, oldestTime Time) error {
+	ids, err := w.listBasesNewestFirst(ctx)
+	if err != nil {
 		return err
 	}
-	firstNeeded, hasDeleted := uint64(math.MaxUint64), false
-	for _, ids := range bases {
-		// The newest base may be unusable until a later segment confirms it, so two remain.
-		for ; len(ids) > 2 && ids[1].time <= oldestTime; ids, hasDeleted = ids[1:], true {
-			if err := a.Store.DeleteObject(ctx, ids[0].formatName()); err != nil {
-				return err
-			}
+	var expired []baseID
+	// These slots have yet to get a base, a second base, and one up to oldestTime.
+	lackingFirst, lackingSecond, lackingOldest := slot.NewFullSet(), slot.NewFullSet(), slot.NewFullSet()
+	firstNeeded := w.getFirstPlannedSegment()
+	for _, id := range ids {
+		h, err := w.getBaseHeader(ctx, id)
+		if err != nil {
+			return err
 		}
-		for _, id := range ids {
-			firstNeeded = min(firstNeeded, id.firstSegment)
+		// The newest base may be unusable until a later segment confirms it, so two remain.
+		if id.time <= oldestTime && !h.slots.Intersects(lackingSecond) && !h.slots.Intersects(lackingOldest) {
+			expired = append(expired, id)
+			continue
+		}
+		lackingSecond, lackingFirst = lackingSecond.ComputeDifference(h.slots.ComputeDifference(lackingFirst)), lackingFirst.ComputeDifference(h.slots)
+		if firstNeeded = min(firstNeeded, id.firstSegment); id.time <= oldestTime {
+			lackingOldest = lackingOldest.ComputeDifference(h.slots)
 		}
 	}
-	if !hasDeleted {
+	for _, id := range slices.Backward(expired) {
+		if err := w.Store.DeleteObject(ctx, id.formatName()); err != nil {
+			return err
+		}
+		w.baseHeaders.Delete(id)
+	}
+	if len(expired) == 0 {
 		return nil
 	}
-	numbers, err := a.listSegments(ctx, 1)
+	numbers, err := w.listSegments(ctx, 1)
 	if err != nil {
 		return err
 	}
 	// The segment before firstNeeded may be the last, from which a writer resumes.
 	expiredCount, _ := slices.BinarySearch(numbers, firstNeeded-1)
 	return adminclient.RunLimited(ctx, expiredCount, prefetchCount, func(ctx context.Context, index int) error {
-		return a.Store.DeleteObject(ctx, formatSegmentName(numbers[index]))
+		return w.Store.DeleteObject(ctx, formatSegmentName(numbers[index]))
 	})
+}
+
+// getFirstPlannedSegment returns the first segment that a base in progress needs.
+func (w *writer) getFirstPlannedSegment() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Min(slices.AppendSeq([]uint64{math.MaxUint64}, maps.Values(w.plannedSegments)))
+}
+
+func (w *writer) getBaseHeader(ctx context.Context, id baseID) (*header, error) {
+	if cached, isCached := w.baseHeaders.Load(id); isCached {
+		return cached.(*header), nil
+	}
+	b, err := w.readBaseHeader(ctx, id)
+	if err == nil {
+		w.baseHeaders.Store(id, b.header)
+	}
+	return b.header, err
 }

@@ -8,13 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -25,6 +23,7 @@ const maxPendingSize = 64 << 20
 
 var (
 	errNewHistory  = errors.New("the feed has begun a new history")
+	errNewShard    = errors.New("a new shard has the number of a retired one")
 	errBufferFull  = errors.New("the buffer of the next segment is full")
 	errOtherWriter = errors.New("another process writes to this archive")
 )
@@ -32,8 +31,9 @@ var (
 // writer turns batches of the feed into segments, and shard files into bases. It has no clock and no connection to the cluster.
 type writer struct {
 	*Archive
-	source  Source
-	slotMap *slot.Map
+	source Source
+	// baseHeaders maps a baseID to its *header.
+	baseHeaders sync.Map
 
 	mutex sync.Mutex
 	// pending holds the next section of each shard that has a chain.
@@ -42,12 +42,21 @@ type writer struct {
 	// lastSegment is the number of the last durable segment, and storedTimes holds the last restorable time of each shard.
 	lastSegment uint64
 	storedTimes map[int]Time
-	lastBases   map[int]baseID
+	// lastBases has a firstSegment of 0 for a shard that needed none. baseCounts holds the number of records in each.
+	lastBases  map[int]baseID
+	baseCounts map[int]uint64
+	// plannedSegments holds the firstSegment of each base in progress.
+	plannedSegments map[int]uint64
+	// isNewShard is true if the next chain begins at the oldest record, which may be a slots-in, instead of at the end.
+	isNewShard map[int]bool
 }
 
 // openWriter continues the chains of the last segment.
-func (a *Archive) openWriter(ctx context.Context, source Source, slotMap *slot.Map) (*writer, error) {
-	w := &writer{Archive: a, source: source, slotMap: slotMap, pending: map[int]*section{}, storedTimes: map[int]Time{}, lastBases: map[int]baseID{}}
+func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error) {
+	w := &writer{
+		Archive: a, source: source, pending: map[int]*section{}, storedTimes: map[int]Time{}, lastBases: map[int]baseID{},
+		baseCounts: map[int]uint64{}, plannedSegments: map[int]uint64{}, isNewShard: map[int]bool{},
+	}
 	bases, err := a.listBases(ctx)
 	if err != nil {
 		return nil, err
@@ -76,13 +85,31 @@ func (a *Archive) openWriter(ctx context.Context, source Source, slotMap *slot.M
 	}
 	for _, stored := range last.sections {
 		w.pending[stored.shard] = stored.newSuccessor()
+		if id, hasBase := w.lastBases[stored.shard]; hasBase && stored.arrivalNumber > 0 {
+			if h, err := w.getBaseHeader(ctx, id); err == nil { // Otherwise a new base is due.
+				w.baseCounts[stored.shard] = countRecords(h.cursor)
+			}
+		}
 	}
 	w.updateStoredTimes(last.sections)
 	return w, nil
 }
 
 func (s *section) newSuccessor() *section {
-	return &section{shard: s.shard, chainID: s.chainID, start: s.end, end: s.end, completeTime: s.completeTime}
+	return &section{shard: s.shard, chainID: s.chainID, start: s.end, end: s.end, completeTime: s.completeTime, arrivalNumber: s.arrivalNumber}
+}
+
+// addShard precedes the first getCursor of shard.
+func (w *writer) addShard(shard int) {
+	completeTime := w.getCompleteTime()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, hasBase := w.lastBases[shard]
+	if w.isNewShard[shard] = !hasBase && w.pending[shard] == nil && len(w.lastBases) > 0; w.isNewShard[shard] {
+		w.storedTimes[shard] = completeTime
+	} else if _, hasTime := w.storedTimes[shard]; !hasTime {
+		w.storedTimes[shard] = 0
+	}
 }
 
 // getCursor returns the position from which the feed of shard must be read.
@@ -91,6 +118,9 @@ func (w *writer) getCursor(shard int) string {
 	defer w.mutex.Unlock()
 	if pending := w.pending[shard]; pending != nil {
 		return pending.end.String()
+	}
+	if w.isNewShard[shard] {
+		return client.FeedOldest
 	}
 	return client.FeedEnd
 }
@@ -112,6 +142,11 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 	if err != nil {
 		return err
 	}
+	start := kv.FeedID{History: end.History, Number: end.Number - uint64(len(batch.Entries))}
+	events, err := findSlotEvents(batch.Entries, start.Number+1)
+	if err != nil {
+		return err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	pending := w.pending[batch.Shard]
@@ -119,10 +154,21 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 	case w.pendingSize >= maxPendingSize:
 		return errBufferFull
 	case pending == nil:
-		pending = &section{shard: batch.Shard, chainID: rand.Uint64(), start: end}
-		w.pending[batch.Shard] = pending
+		pending = &section{shard: batch.Shard, chainID: rand.Uint64(), start: start}
+		w.pending[batch.Shard], w.isNewShard[batch.Shard] = pending, false
 	case end.History != pending.end.History && (pending.end != kv.FeedBeginning || !beginsOnEmptyShard(batch)):
+		if w.isNewShard[batch.Shard] = start.Number == 0 && beginsOnEmptyShard(batch); w.isNewShard[batch.Shard] {
+			return errNewShard
+		}
 		return errNewHistory
+	}
+	for _, event := range events {
+		if event.op != kv.OpSlotsOut {
+			pending.arrivalNumber = event.number
+		}
+		if event.op != kv.OpSlotsReset {
+			pending.events = append(pending.events, event)
+		}
 	}
 	for _, entry := range batch.Entries {
 		pending.records = wire.AppendBytes(pending.records, entry.Data)
@@ -132,6 +178,23 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 		pending.completeTime = Time(batch.CompleteTime.UnixMilli())
 	}
 	return nil
+}
+
+func findSlotEvents(entries []client.FeedEntry, firstNumber uint64) (events []slotEvent, err error) {
+	var record kv.FeedRecord
+	for index, entry := range entries {
+		if err := record.DecodeRecord(kv.FeedID{}, entry.Data); err != nil {
+			return nil, err
+		}
+		if change := &record.Changes[0]; change.Op == kv.OpSlotsOut || change.Op == kv.OpSlotsIn || change.Op == kv.OpSlotsReset {
+			slots, err := slot.ParseSet(string(bytes.Join(change.Keys, nil)))
+			if err != nil {
+				return nil, err
+			}
+			events = append(events, slotEvent{firstNumber + uint64(index), change.Op, kv.MoveID(change.Amount), slots})
+		}
+	}
+	return events, nil
 }
 
 // beginsOnEmptyShard takes the first batch of a feed.
@@ -199,58 +262,12 @@ func (w *writer) compareSegment(ctx context.Context, s *encodedSegment) error {
 	return err
 }
 
-// planBase reports whether the chain of shard lacks a base from minTime on. The copy of the shard must begin after this call.
-func (w *writer) planBase(shard int, minTime Time) (id baseID, isDue bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	pending, last := w.pending[shard], w.lastBases[shard]
-	if pending == nil {
-		return id, false
-	}
-	return baseID{shard: shard, firstSegment: w.lastSegment + 1, chainID: pending.chainID}, last.chainID != pending.chainID || last.time < minTime
-}
-
-// storeBase takes a result of planBase, with the time at which the copy ended.
-func (w *writer) storeBase(ctx context.Context, id baseID, document []byte, shardFile io.ReaderAt) error {
-	h := header{
-		Source: w.source, name: id.formatName(), time: id.time,
-		documentSize: len(document), shardCount: w.slotMap.CountShards(), slots: w.slotMap.GetSlots(id.shard),
-	}
-	reader, err := shardfile.NewReader(io.NewSectionReader(shardFile, 0, math.MaxInt64))
-	if err != nil {
-		return err
-	}
-	firstChunk, err := reader.ReadChunk()
-	if err == nil {
-		h.cursor, _, err = kv.FindSnapshotCursor(firstChunk)
-	}
-	if err != nil {
-		return err
-	}
-	var encoder sync.WaitGroup
-	input, output := io.Pipe()
-	defer encoder.Wait()
-	defer input.Close()
-	encoder.Go(func() {
-		payload := io.MultiReader(bytes.NewReader(document), io.NewSectionReader(shardFile, 0, math.MaxInt64))
-		output.CloseWithError(writeObject(output, h, payload, w.Recipients))
-	})
-	if err := w.Store.CreateObject(ctx, h.name, input, -1); err != nil {
-		return err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.lastBases[id.shard] = id
-	return nil
-}
-
 // getCompleteTime returns the time up to which every shard can be restored, or 0 if that is unknown.
 func (w *writer) getCompleteTime() Time {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	completeTime := Latest
-	for shard := range w.slotMap.CountShards() {
-		completeTime = min(completeTime, w.storedTimes[shard])
+	if len(w.storedTimes) == 0 {
+		return 0
 	}
-	return completeTime
+	return slices.Min(slices.Collect(maps.Values(w.storedTimes)))
 }

@@ -18,7 +18,7 @@ import (
 // testHashCount makes a file of some dozen rows take several passes.
 const testHashCount = 8
 
-func writeFile(t *testing.T, content string) (path string) {
+func writeFile(t testing.TB, content string) (path string) {
 	path = filepath.Join(t.TempDir(), "input.csv")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
@@ -175,4 +175,13 @@ func FuzzExportedRowIsReadBackExactly(f *testing.F) {
 		require.Equal(t, []string{key, value}, actual)
 		_, _ = parseContent(t, key+","+value, Options{DecimalMark: ".", DecimalCount: 2}) // It must not panic.
 	})
+}
+
+func TestDescriptionNamesEveryColumn(t *testing.T) {
+	for _, name := range []string{"ttl_seconds", "expires_at"} {
+		file, err := Open(writeFile(t, "key,value,note,"+name+"\na,1,text,\n"), Options{})
+		require.NoError(t, err)
+		require.Contains(t, file.Describe(), `keys in "key", values in "value", expiry times in "`+name+`", "note" ignored`)
+		file.Close()
+	}
 }

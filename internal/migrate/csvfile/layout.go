@@ -66,6 +66,11 @@ func (l *layout) describeColumns() string {
 	if index := l.indexes[columnLimit]; index != noColumn {
 		text += fmt.Sprintf(", limits in %q", l.header[index])
 	}
+	for _, role := range []columnRole{columnTTL, columnExpiry} {
+		if index := l.indexes[role]; index != noColumn {
+			text += fmt.Sprintf(", expiry times in %q", l.header[index])
+		}
+	}
 	for index, name := range l.header {
 		if name != "" && !slices.Contains(l.indexes[:], index) {
 			text += fmt.Sprintf(", %.40q ignored", name)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/migrate"
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -40,12 +40,15 @@ type Summary struct {
 	StartTime time.Time `json:"start_time"`
 	KeyCount  int64     `json:"key_count"`
 	HoldCount int64     `json:"hold_count"`
+	// SlotRuns is the slot table of a part. Its rows are those of the served slots.
+	SlotRuns []kv.SlotRun `json:"slot_runs,omitempty"`
 }
 
 type exporter struct {
 	Options
 	// directory holds the rows and the Summary of each finished shard.
-	directory string
+	directory  string
+	shardCount int
 }
 
 const holdExtension = "holds.csv"
@@ -66,14 +69,9 @@ func WriteFile(ctx context.Context, options Options, path string) (Summary, erro
 		return Summary{}, err
 	}
 	defer lock.Close()
-	parts := make([]Summary, options.shardCount)
-	err = adminclient.RunLimited(ctx, len(parts), options.Concurrency, func(ctx context.Context, shard int) (err error) {
-		if parts[shard], err = e.exportShard(ctx, shard); err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
-		}
-		return nil
-	})
-	if err != nil && !e.isResumable {
+	parts, err := e.exportAllSlots(ctx)
+	e.shardCount = len(parts)
+	if err != nil && !e.isLive {
 		return Summary{}, errors.Join(err, e.removeParts())
 	} else if err != nil {
 		return Summary{}, fmt.Errorf("%w\nthe export is incomplete; --resume continues it from %s", err, e.directory)
@@ -127,10 +125,10 @@ func (e exporter) getPath(shard int, extension string) string {
 	return filepath.Join(e.directory, fmt.Sprintf("shard-%05d.%s", shard, extension))
 }
 
-// exportShard writes the rows of shard, unless an earlier run has.
-func (e exporter) exportShard(ctx context.Context, shard int) (part Summary, err error) {
+// exportShard writes the rows of shard, unless an earlier run has and mayResume is true.
+func (e exporter) exportShard(ctx context.Context, shard int, mayResume bool) (part Summary, err error) {
 	clusterID, summaryPath := e.clusterID, e.getPath(shard, "json")
-	if e.Resumes {
+	if mayResume {
 		if err := migrate.LoadState(summaryPath, &part); err != nil || part.ClusterID == clusterID {
 			return part, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // The groups that a rule can name in place of commands.
@@ -73,7 +74,7 @@ type ruleChecker struct{ keys [][]byte }
 func (r *ruleChecker) checkRules(rules *security.Rules, command *command, arguments [][]byte) error {
 	required := &command.permission
 	switch {
-	case required.name == "":
+	case required.name == "" || isLeaderProbe(command, arguments):
 		return nil
 	case !rules.AllowsAnyKey(required.name) && !rules.AllowsAnyKey(required.group):
 		return newRuleError(required, "")
@@ -89,6 +90,11 @@ func (r *ruleChecker) checkRules(rules *security.Rules, command *command, argume
 		}
 	}
 	return nil
+}
+
+// isLeaderProbe needs no rule, because the Go client cannot find a new leader without it.
+func isLeaderProbe(command *command, arguments [][]byte) bool {
+	return command.name == "exists" && len(arguments) == 2 && bytes.HasPrefix(arguments[1], []byte(slot.ProbeKeyPrefix))
 }
 
 func newRuleError(required *permission, detail string) error {

@@ -22,8 +22,6 @@ type Backend interface {
 	ListInfoSections() []InfoSection
 	// ListSettings does the same for CONFIG GET.
 	ListSettings() []InfoField
-	// ListFeedKeys returns the reply to FEEDS, or nil if the cluster is not known yet.
-	ListFeedKeys() []string
 }
 
 // Client is what a Session needs of its connection.

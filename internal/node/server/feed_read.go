@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -23,57 +22,19 @@ const (
 )
 
 // feedReadCommand is the read that FEEDREAD and XREAD queue: FEEDREAD stream cursor count FIELDS|JSON|RAW.
-var feedReadCommand = command{name: "feedread", keys: singleKey, read: readFeed, execution: session.Command{AppendRead: readFeed, Cost: errorCost}}
+var feedReadCommand = command{name: "feedread", keys: singleKey}
 
 // nodeFeed is what a node's server knows of its shard's feed. It is zero on a gateway.
 type nodeFeed struct {
-	// prefix is that of the stream keys. It was computed in term, because the incarnation changes only with the term.
-	prefix []byte
-	term   raft.Term
+	// incarnation is that of the stream keys. It was read in term, because it changes only with the term.
+	incarnation string
+	term        raft.Term
+	// retiredEnd is the end of the feed of the shard that had this number before, or kv.FeedBeginning.
+	retiredEnd kv.FeedID
+	execution  *session.Command
 	// waits holds the blocked XREADs that have reached end.
 	waits map[*streamRead]struct{}
 	end   kv.FeedID
-}
-
-func answerFeeds(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	keys := c.server.backend.ListFeedKeys()
-	if keys == nil {
-		return nil, codedError("TRYAGAIN this server has not reached its cluster yet")
-	}
-	return resp.AppendCommand(output, keys...), nil
-}
-
-// ListFeedKeys implements Backend.
-func (s *NodeServer) ListFeedKeys() []string {
-	status := s.replica.GetStatus()
-	if status.Term == 0 {
-		return nil
-	}
-	return feedstream.ListKeys(status.GetHistory().Origin.String(), s.slotMap.FindShard)
-}
-
-func runFeedRead(c *connection, arguments [][]byte) error { return c.queueFeedRead(arguments, nil) }
-
-// queueFeedRead takes the arguments of FEEDREAD, and DataRequest.FilterReply.
-func (c *connection) queueFeedRead(arguments [][]byte, filterReply session.ReplyFilter) error {
-	if err := c.locateKeys(&feedReadCommand, arguments); err != nil {
-		return err
-	}
-	if c.node != nil && c.node.server.slots.Contains(c.server.request.Slot) && !c.node.server.mayOwnStream(arguments[1]) {
-		return codedError(fmt.Sprintf("%s key %s is not the feed of shard %d of this cluster: FEEDS lists the stream keys, and there are no other streams",
-			feedstream.CodeStream, quoteArgument(arguments[1]), c.node.server.self.shard))
-	}
-	c.server.request.FilterReply = filterReply
-	return c.session.QueueRequest(&c.server.request)
-}
-
-// mayOwnStream is true for any key on a node that has yet to learn its incarnation.
-func (s *NodeServer) mayOwnStream(key []byte) bool {
-	if term := s.replica.GetRoute().Term; term != s.feed.term {
-		status := s.replica.GetStatus()
-		s.feed.term, s.feed.prefix = term, []byte(feedstream.FormatPrefix(status.GetHistory().Origin.String(), s.self.shard))
-	}
-	return bytes.HasPrefix(key, s.feed.prefix)
 }
 
 // feedPage collects the entries of one reply.
@@ -118,9 +79,9 @@ func parseFeedCursor(argument []byte, end kv.FeedID) (kv.FeedID, error) {
 }
 
 // collectEntries takes the arguments of FEEDREAD after the stream, and returns the cursor after the page.
-func (p *feedPage) collectEntries(state *kv.State, arguments [][]byte) (cursor kv.FeedID, err error) {
+func (p *feedPage) collectEntries(stream kv.FeedStream, arguments [][]byte) (cursor kv.FeedID, err error) {
 	p.entries, p.entryCount = p.entries[:0], 0
-	if cursor, err = parseFeedCursor(arguments[0], state.GetFeedEnd()); err != nil {
+	if cursor, err = parseFeedCursor(arguments[0], stream.GetEnd()); err != nil {
 		return cursor, err
 	}
 	maxCount, err := parseBoundedInteger("count", arguments[1], 1, math.MaxInt64)
@@ -131,7 +92,7 @@ func (p *feedPage) collectEntries(state *kv.State, arguments [][]byte) (cursor k
 	if !isKeyword(format, "fields") && !isKeyword(format, "json") && !isKeyword(format, "raw") {
 		return cursor, fmt.Errorf("format %s must be FIELDS, JSON or RAW", quoteArgument(format))
 	}
-	cursorErr := state.ReadFeed(cursor, func(id kv.FeedID, encoded []byte) bool {
+	cursorErr := stream.ReadRecords(cursor, func(id kv.FeedID, encoded []byte) bool {
 		cursor, err = id, p.addEntry(id, encoded, format)
 		return err == nil && p.entryCount < maxCount && len(p.entries) < maxFeedPageSize
 	})
@@ -144,19 +105,20 @@ func (p *feedPage) collectEntries(state *kv.State, arguments [][]byte) (cursor k
 	return cursor, err
 }
 
-// readFeed appends the cursor after the entries, the cursor after the last record of the feed, and the entries.
-func readFeed(output []byte, state *kv.State, r *session.Request) []byte {
-	if !state.IsTrackingChanges() && !state.IsFeedActive() {
+// appendFeedPage appends the cursor after the entries, the cursor after the last record of the feed, and the entries. state is nil unless the shard runs.
+func appendFeedPage(output []byte, state *kv.State, retiredEnd kv.FeedID, r *session.Request) []byte {
+	stream := kv.FeedStream{State: state, RetiredEnd: retiredEnd}
+	if state != nil && !state.IsTrackingChanges() && !state.IsFeedActive() {
 		return resp.AppendError(output, "ERR unsupported feature version: the feed begins once all members of the shard run release 0.4.0 or later")
 	}
 	page := feedPagePool.Get().(*feedPage)
-	if cursor, err := page.collectEntries(state, r.Arguments[1:]); err != nil {
+	if cursor, err := page.collectEntries(stream, r.Arguments[1:]); err != nil {
 		output = appendError(output, err)
 	} else {
 		if cursor == kv.FeedOldest { // The feed is empty, and the next read must not skip trimmed records.
-			cursor = kv.FeedBeginning
+			cursor = stream.GetEnd()
 		}
-		output = appendFeedID(appendFeedID(resp.AppendArrayHeader(output, 3), cursor), state.GetFeedEnd())
+		output = appendFeedID(appendFeedID(resp.AppendArrayHeader(output, 3), cursor), stream.GetEnd())
 		output = append(resp.AppendArrayHeader(output, int(page.entryCount)), page.entries...)
 	}
 	if r.ExtraCost = feedFormattingFactor * len(page.entries); cap(page.entries) <= 4*maxFeedPageSize {

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"net"
 	"path"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // FuzzCommands sends the lines of text as one pipeline. Each must get exactly one well-formed reply.
@@ -26,11 +29,24 @@ func FuzzCommands(f *testing.F) {
 			addMinimalRequest(command.name+" "+subcommand.name, max(subcommand.arity, -subcommand.arity)-1)
 		}
 	}
-	client := startCommittingHarness(f).connectClient()
+	h := startCommittingHarness(f)
+	client := h.connectClient()
 	f.Fuzz(func(t *testing.T, text string) {
-		if lower := strings.ToLower(text); strings.Contains(lower, "quit") || strings.Contains(lower, "incarnation") {
-			t.Skip("QUIT and a refused CLIENT INCARNATION close the shared connection")
+		lower := strings.ToLower(text)
+		namesLibrary := strings.Contains(lower, "setinfo") || strings.Contains(lower, "hello")
+		if strings.Contains(lower, "quit") || strings.Contains(lower, "incarnation") || namesLibrary && strings.Contains(lower, "multi") {
+			t.Skip("QUIT, a refused CLIENT INCARNATION and a library's MULTI without EXEC close the shared connection")
 		}
+		// A result must depend only on its own input, but RESET neither forgets a library nor reopens a connection.
+		t.Cleanup(func() {
+			if t.Failed() || namesLibrary {
+				require.NoError(t, client.socket.SetLinger(0))
+				client.socket.Close()
+				socket, err := net.Dial("tcp", h.address)
+				require.NoError(t, err)
+				client = &testClient{socket: socket.(*net.TCPConn)}
+			}
+		})
 		client.t = t
 		client.resetDeadline()
 		pipeline := strings.Split(text, "\n")

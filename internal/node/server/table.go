@@ -109,7 +109,8 @@ func init() {
 		{name: "pexpiretime", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(unixMilliseconds)},
 		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
 		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount, isSummedOverShards: true},
-		{name: "feeds", arity: 1, role: roleFeed, cost: scanCost, answer: answerFeeds},
+		{name: "feeds", arity: 1, role: roleFeed, run: runFeeds},
+		{name: "asking", arity: 1, role: roleFeed, answer: answerAsking},
 		{name: "feedread", arity: 5, role: roleFeed, keys: singleKey, run: runFeedRead},
 		{name: "xread", arity: -4, role: roleFeed, keys: streamKeys, run: runStreamRead},
 

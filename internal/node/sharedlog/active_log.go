@@ -1,6 +1,7 @@
 package sharedlog
 
 import (
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -26,6 +28,7 @@ const (
 type activeLog struct {
 	*storage.SharedLog
 	service *service.Service
+	alarm   commitAlarm
 	// earlierLogs holds the paths of the logs that existed before it.
 	earlierLogs []string
 	// members is indexed by shard.
@@ -74,7 +77,9 @@ func (s *Server) startLog() {
 			return
 		}
 		s.logger.Info("created a shared log", "path", log.GetReference().Path)
-		s.active, log.service = log, service.New(service.Options{Log: log.SharedLog, Network: s.links, Commits: s.options.Commits, FinishWrite: s.finishWrite, Logger: s.logger})
+		s.active, log.service = log, service.New(service.Options{
+			Log: log.SharedLog, Network: s.links, Commits: s.options.Commits, FinishWrite: s.finishWrite, UpdateAlarm: log.updateAlarm, Logger: s.logger,
+		})
 		for conn := range s.conns {
 			s.offerLog(conn)
 		}
@@ -82,6 +87,9 @@ func (s *Server) startLog() {
 }
 
 func (l *activeLog) createFiles(directory string, fileSize int64) (err error) {
+	if err := l.alarm.openAlarm(); err != nil {
+		return err
+	}
 	l.earlierLogs = listLogs(directory)
 	for _, path := range l.earlierLogs {
 		removeUnusedLog(path)
@@ -91,8 +99,16 @@ func (l *activeLog) createFiles(directory string, fileSize int64) (err error) {
 	if err != nil {
 		// On a full disk, the nodes need the space.
 		removeUnusedLog(filepath.Join(directory, storage.FormatSharedLogName(id)))
+		return errors.Join(err, l.alarm.file.Close())
 	}
-	return err
+	return nil
+}
+
+func (l *activeLog) closeFiles() error { return errors.Join(l.alarm.file.Close(), l.Close()) }
+
+func (l *activeLog) updateAlarm() {
+	now := clock.System{}.Now().Raw
+	l.alarm.setDeadline(l.service.UpdateStorageDeadline(now), now)
 }
 
 // handleFailure sends the nodes back to their own logs.
@@ -115,7 +131,7 @@ func (s *Server) abandonLog() {
 func (s *Server) closeIfUnused(log *activeLog) {
 	if log.operationCount == 0 {
 		// Close writes nothing, so its error loses nothing.
-		go log.Close()
+		go func() { _ = log.closeFiles() }()
 	}
 }
 

@@ -25,6 +25,8 @@ type Client struct {
 	dataDirectory string
 	ownSignal     *os.File
 	segment       *shm.Segment
+	// alarm is that of the last service, or 0.
+	alarm signal
 	// attached is nil while no service has offered a log.
 	attached      *attachment
 	isMachineBusy atomic.Bool
@@ -90,7 +92,9 @@ func (c *Client) replaceAttachment(next *attachment, log storage.SharedLogRefere
 
 // Close follows the end of the loop.
 func (c *Client) Close() error {
-	c.closeSegment()
+	if c.closeSegment(); c.alarm != 0 {
+		c.alarm.closeSignal()
+	}
 	c.replaceAttachment(nil, storage.SharedLogReference{})
 	return c.ownSignal.Close()
 }
@@ -109,6 +113,9 @@ func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
 	if message.Kind == kindBusy || message.Kind == kindNotBusy {
 		h.client.isMachineBusy.Store(message.Kind == kindBusy)
 	}
+	if message.Kind == kindAlarm {
+		return h.receiveAlarm(message)
+	}
 	if message.Kind != kindLog {
 		return nil
 	}
@@ -122,6 +129,18 @@ func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
 	}
 	if next.serviceSignal, err = receiveSignal(message, 1); err == nil {
 		h.client.loop.Post(func() { h.client.replaceAttachment(next, relative) })
+	}
+	return err
+}
+
+func (h serviceHandler) receiveAlarm(message servicelink.Message) error {
+	alarm, err := receiveSignal(message, 1)
+	if err == nil {
+		h.client.loop.Post(func() {
+			if h.client.replaceAlarm(alarm) != nil {
+				h.conn.Close()
+			}
+		})
 	}
 	return err
 }

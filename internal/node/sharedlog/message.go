@@ -27,6 +27,8 @@ const (
 	// kindBusy and kindNotBusy tell a node the new value of pacer.isBusy.
 	kindBusy
 	kindNotBusy
+	// kindAlarm passes the service's commitAlarm.
+	kindAlarm
 )
 
 var referenceFields = wire.TaggedFields[storage.SharedLogReference]{

@@ -41,6 +41,7 @@ func (s *Server) offerLog(conn *servicelink.Conn) {
 	reference := s.active.GetReference()
 	s.runJob(func() error { return addUser(reference.Path, conn.Node) }, func() {
 		// A failure ends only that connection.
+		_ = conn.SendMessage(servicelink.Message{Kind: kindAlarm, Files: []*os.File{s.active.alarm.file}})
 		_ = conn.SendMessage(servicelink.Message{Kind: kindLog, Payload: encodeReference(reference), Files: []*os.File{s.ownSignal}})
 	})
 }

@@ -10,10 +10,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// AssembleBackup returns a temporary backup of the states that loadState fills, and sets the elements of manifest.Shards.
+// AssembleBackup returns a temporary backup of the states that loadState fills, and completes the elements of manifest.Shards, which may have Slots.
 // It writes only the shard files to directory, and does not sync them.
 func AssembleBackup(ctx context.Context, directory string, manifest *Manifest, concurrency int, loadState func(context.Context, int, *kv.State) error) (*Backup, error) {
-	b := &Backup{Directory: directory, Manifest: manifest, slotMap: slot.NewEvenMap(len(manifest.Shards))}
+	slotMap, err := manifest.buildSlotMap()
+	if err != nil {
+		return nil, err
+	}
+	b, statesSlots := &Backup{Directory: directory, Manifest: manifest, slotMap: slotMap}, manifest.statesSlots()
 	return b, runForShards(ctx, slot.ListShards(len(manifest.Shards)), concurrency, func(ctx context.Context, shard int) error {
 		state := kv.NewState()
 		defer state.Close()
@@ -25,7 +29,9 @@ func AssembleBackup(ctx context.Context, directory string, manifest *Manifest, c
 			return err
 		}
 		err = streamState(state, state.GetTime(), func(input io.Reader) (err error) {
-			manifest.Shards[shard], err = summarizeShard(ctx, io.TeeReader(input, file), b.slotMap.GetSlots(shard))
+			summary, err := (&recordChecker{slots: slotMap.GetSlots(shard), skipsOtherSlots: statesSlots}).summarizeShard(ctx, io.TeeReader(input, file))
+			summary.Slots = manifest.Shards[shard].Slots
+			manifest.Shards[shard] = summary
 			return err
 		})
 		return errors.Join(err, file.Close())

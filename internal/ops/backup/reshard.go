@@ -81,7 +81,9 @@ func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*k
 		if err != nil {
 			return err
 		}
-		cursors = append(cursors, &recordCursor{reader: reader, slots: slots, timeShift: computeTimeShift(reader.Header.LogTime, logTime)})
+		// A file also holds the records of slots that its shard was importing or purging.
+		selected := slots.ComputeIntersection(b.slotMap.GetSlots(shard))
+		cursors = append(cursors, &recordCursor{reader: reader, slots: selected, timeShift: computeTimeShift(reader.Header.LogTime, logTime)})
 	}
 	state := kv.NewState()
 	defer state.Close()

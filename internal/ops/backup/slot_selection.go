@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -57,9 +58,18 @@ func (c *clusterCopy) copyShards(ctx context.Context, shards []int) error {
 		c.downloads[shard] = shardDownload{Options: c.Options, shard: shard, path: getShardPath(c.directory, shard)}
 		if c.manifest.Shards[shard], err = c.downloads[shard].copyShard(ctx); err == nil {
 			c.reportCopy()
+		} else if ctx.Err() == nil && c.isShardEmptied(ctx, shard) { // The next round finds its slots.
+			c.downloads[shard], c.manifest.Shards[shard] = shardDownload{}, ShardSummary{}
+			return os.RemoveAll(getShardPath(c.directory, shard))
 		}
 		return err
 	})
+}
+
+// isShardEmptied reports whether shard has no slots in the newest document, or has been retired.
+func (c *clusterCopy) isShardEmptied(ctx context.Context, shard int) bool {
+	slotMap := FindNewestDocument(ctx, c.Client).GetCluster().BuildSlotMap()
+	return shard >= slotMap.CountShards() || len(slotMap.GetSlots(shard)) == 0
 }
 
 // findOwners waits until a shard serves one of slots, and returns all that do.

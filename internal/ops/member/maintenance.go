@@ -67,7 +67,7 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 	}
 	o.setStepCount(len(nodes))
 	for _, name := range names {
-		if err := o.restartMachine(ctx, name, newRestartMark(names)); err != nil {
+		if err := o.restartMachine(ctx, name, newRestartMark(names), o.listGroupInstanceIDs(ctx, name)); err != nil {
 			return err
 		}
 	}
@@ -96,10 +96,10 @@ func (o *Operator) listRestartedNodes(names []string) (all []topology.Node, err 
 }
 
 // restartMachine skips the nodes that have mark, and gives it to the others.
-func (o *Operator) restartMachine(ctx context.Context, name string, mark adminapi.RestartMark) error {
+func (o *Operator) restartMachine(ctx context.Context, name string, mark adminapi.RestartMark, groupInstanceIDs []string) error {
 	nodes := o.GetCluster().GetMachineNodes(name)
 	restarted := o.findMarkedNodes(ctx, nodes, mark)
-	if err := o.restartGroupNode(ctx, name); err != nil {
+	if err := o.restartGroupNode(ctx, name, groupInstanceIDs); err != nil {
 		return err
 	}
 	if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error {

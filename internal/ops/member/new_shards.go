@@ -26,6 +26,7 @@ func (s ShardPlacement) PlaceShards(ctx context.Context, client *adminclient.Cli
 		return hasResponded
 	}
 	p.reserveResources(client.GetDocument())
+	p.reserveBoundPorts = newBoundPortReserver(ctx, p, client)
 	machines, voterCount, allocator := p.listRunningMachines(), client.GetDocument().ComputeVoterCount(), p.newAllocator()
 	if len(machines) < voterCount {
 		return nil, fmt.Errorf("a new shard needs %d running machines, and %d respond", voterCount, len(machines))

@@ -135,6 +135,7 @@ func (o *Operator) NewPlan(ctx context.Context) *Plan {
 	plan := NewPlan(client.GetCluster())
 	if document := client.GetDocument(); document != nil {
 		plan.reserveResources(document)
+		plan.reserveBoundPorts = newBoundPortReserver(ctx, plan, client)
 	}
 	plan.isRunning = func(node topology.Node) bool {
 		return getStatus().Shards[node.Shard].Members[node.Replica].Status != nil

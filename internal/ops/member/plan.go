@@ -41,6 +41,8 @@ type Plan struct {
 	// lastNodeID bounds the IDs that any shard had before this plan.
 	lastNodeID raft.NodeID
 	usedPorts  map[endpoint]bool
+	// reserveBoundPorts, unless nil, precedes each choice of a port. It adds those of removed nodes that still run to usedPorts.
+	reserveBoundPorts func()
 	// isRunning takes a node of cluster.
 	isRunning func(node topology.Node) bool
 	// getFormerVoterShards, unless nil, returns the shard of each recently removed voter.
@@ -272,6 +274,9 @@ func (p *Plan) newNode(id raft.NodeID, shard int, machine topology.Machine) topo
 }
 
 func (p *Plan) allocatePort(host string) int {
+	if p.reserveBoundPorts != nil {
+		p.reserveBoundPorts()
+	}
 	host, port := topology.NormalizeHost(host), p.BasePort
 	for p.usedPorts[endpoint{host, port}] || p.cluster.IsMachinePort(port) {
 		port++

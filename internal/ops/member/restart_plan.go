@@ -90,15 +90,34 @@ func restartRemainingMachines(ctx context.Context, run *reconciler.Run) error {
 			return o.finishRestart(ctx, nodes)
 		}
 		if name := plan.Machines[plan.FinishedMachineCount]; !isRetired(name) {
-			if err := o.restartMachine(ctx, name, newRestartMark(plan.Machines)); err != nil {
+			if err := o.restartPlannedMachine(ctx, run, plan, name); err != nil {
 				return err
 			}
 		}
 		if err := run.UpdatePlan(ctx, func(_ *configuration.Document, stored *configuration.Plan) {
-			stored.FinishedMachineCount = max(stored.FinishedMachineCount, plan.FinishedMachineCount+1)
+			if stored.FinishedMachineCount == plan.FinishedMachineCount {
+				stored.FinishedMachineCount, stored.GroupInstanceIDs = plan.FinishedMachineCount+1, nil
+			}
 		}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// restartPlannedMachine first records the group's processes on that machine. Otherwise a node that leads again after
+// its restart would be restarted by its own next reconciler, without end.
+func (o *Operator) restartPlannedMachine(ctx context.Context, run *reconciler.Run, plan *configuration.Plan, name string) error {
+	instanceIDs := plan.GroupInstanceIDs
+	if len(instanceIDs) == 0 {
+		instanceIDs = o.listGroupInstanceIDs(ctx, name)
+		if err := run.UpdatePlan(ctx, func(_ *configuration.Document, stored *configuration.Plan) {
+			if stored.FinishedMachineCount == plan.FinishedMachineCount && len(stored.GroupInstanceIDs) == 0 {
+				stored.GroupInstanceIDs = instanceIDs
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return o.restartMachine(ctx, name, newRestartMark(plan.Machines), instanceIDs)
 }

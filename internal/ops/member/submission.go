@@ -109,6 +109,9 @@ func (p *Plan) fillMemberChanges(document *configuration.Document, steps [][]ste
 		if err := releaseShard(owner, current); err != nil {
 			return nil, err
 		}
+		if len(change.ListNewNodes(current)) > 0 {
+			document.RemovedNodes = nil
+		}
 		stored.Changes, stored.StepCount = append(stored.Changes, change), stored.StepCount+len(steps[shard])
 	}
 	return awaitedIDs, nil

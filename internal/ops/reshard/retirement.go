@@ -57,6 +57,9 @@ func (e executor) retireShards(ctx context.Context) error {
 			}
 			document.LastRetiredEpoch = max(document.LastRetiredEpoch, report.Term.GetEpoch())
 		}
+		for shard := neededCount; shard < len(document.Shards); shard++ {
+			recordFeedEnd(document, shard, reports[shard].FeedEnd)
+		}
 		document.RetireShards(neededCount)
 		plan.AddProgress(1, "retired "+subject)
 	})
@@ -99,4 +102,14 @@ func (e executor) waitForConsumers(ctx context.Context, subject string) error {
 	defer cancel()
 	clock.SleepUntilDone(waitContext, e.GetPlan().RetirementDelay)
 	return context.Cause(ctx)
+}
+
+// recordFeedEnd keeps the stream of a retired shard, so that a consumer that lacks its last records gets an error.
+func recordFeedEnd(document *configuration.Document, shard int, end kv.FeedID) {
+	for len(document.FeedEnds) <= shard {
+		document.FeedEnds = append(document.FeedEnds, kv.FeedBeginning)
+	}
+	if end.History != 0 {
+		document.FeedEnds[shard] = end
+	}
 }

@@ -49,6 +49,8 @@ type Tracker struct {
 	options         Options
 	verifier        *routing.IdentityVerifier
 	refreshRequests chan struct{}
+	// feedConnections maps a shard number to a *feedConnection.
+	feedConnections sync.Map
 	// requestedAddresses has the elements of redirects, and the nodes that are being asked, as its keys.
 	redirects          chan string
 	requestedAddresses sync.Map

@@ -3,9 +3,8 @@ package feedstream
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
@@ -16,37 +15,41 @@ const (
 	CodeTrimmed = "FEEDTRIMMED"
 	// CodeHistory means that the cursor is not from the shard's present history.
 	CodeHistory = "FEEDHISTORY"
-	// CodeStream means that the key is not the stream of the shard that owns its slot.
+	// CodeStream means that the key is not a stream of this cluster.
 	CodeStream = "NOFEED"
 )
 
-// FormatPrefix returns what precedes the hash tag in the stream keys of shard.
-func FormatPrefix(incarnation string, shard int) string {
-	return fmt.Sprintf("feed:%s:%d:", incarnation, shard)
-}
-
-// FormatKey returns a stream key of shard. tag must hash to one of its slots.
+// FormatKey returns a stream key of shard. Unless tag hashes to one of its slots, a read is redirected with ASK.
 func FormatKey(incarnation string, shard int, tag string) string {
-	return FormatPrefix(incarnation, shard) + "{" + tag + "}"
+	return fmt.Sprintf("feed:%s:%d:{%s}", incarnation, shard, tag)
 }
 
-// ListKeys returns the stream key of each shard that owns a slot. Its hash tag is the lowest number that hashes to that shard.
-func ListKeys(incarnation string, findOwner func(slot int) int) (sorted []string) {
-	keys := map[int]string{}
-	for index := range slot.Count {
-		if index == 0 || findOwner(index) != findOwner(index-1) {
-			keys[findOwner(index)] = ""
+// ParseKey takes a result of FormatKey.
+func ParseKey(key []byte) (incarnation string, shard int, isValid bool) {
+	fields := strings.SplitN(string(key), ":", 4)
+	if len(fields) < 4 || fields[0] != "feed" {
+		return "", 0, false
+	}
+	shard, err := strconv.Atoi(fields[2])
+	return fields[1], shard, err == nil && shard >= 0
+}
+
+// ListKeys returns the keys of streamCount streams. A hash tag is the lowest number that hashes to the shard, or 0 if that has no slot.
+func ListKeys(incarnation string, streamCount int, slotMap *slot.Map) []string {
+	keys, missingCount := make([]string, streamCount), 0
+	for shard := range keys {
+		if shard < slotMap.CountShards() && len(slotMap.GetSlots(shard)) > 0 {
+			missingCount++
+		} else {
+			keys[shard] = FormatKey(incarnation, shard, "0")
 		}
 	}
-	for number, missingCount := 0, len(keys); missingCount > 0; number++ {
+	for number := 0; missingCount > 0; number++ {
 		tag := strconv.Itoa(number)
-		if shard := findOwner(slot.ComputeSlot([]byte(tag))); keys[shard] == "" {
+		if shard := slotMap.FindKeyShard([]byte(tag)); shard < streamCount && keys[shard] == "" {
 			keys[shard] = FormatKey(incarnation, shard, tag)
 			missingCount--
 		}
 	}
-	for _, shard := range slices.Sorted(maps.Keys(keys)) {
-		sorted = append(sorted, keys[shard])
-	}
-	return sorted
+	return keys
 }

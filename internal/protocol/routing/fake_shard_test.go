@@ -29,6 +29,7 @@ type fakeShard struct {
 	// isRedis omits raft_role from INFO. With answersEveryRead, followers need no READONLY.
 	isRedis, answersEveryRead bool
 	requests                  []*fakeRequest
+	movedRequests             []Request[int]
 	// hasLeaderWait enables CLUSTER WAITLEADER.
 	hasLeaderWait bool
 }
@@ -150,12 +151,17 @@ func (s *fakeShard) endRequest(payload int, answeringNode *fakeNode) {
 	request.isEnded, request.latency, request.answeringNode = true, s.now-request.startTime, answeringNode
 }
 
-func (s *fakeShard) ReadClock() time.Duration                  { return s.now }
-func (s *fakeShard) NewTimer(expire func()) Timer              { return &fakeTimer{shard: s, expire: expire} }
-func (s *fakeShard) IsCancelled(payload *int) bool             { return s.getPendingRequest(*payload).isEnded }
-func (s *fakeShard) FailRequest(request Request[int], _ error) { s.endRequest(request.Payload, nil) }
-func (s *fakeShard) RecordRetry(request Request[int])          { s.getPendingRequest(request.Payload) }
-func (s *fakeShard) RecordLeaderChange(error)                  {}
+func (s *fakeShard) ReadClock() time.Duration         { return s.now }
+func (s *fakeShard) NewTimer(expire func()) Timer     { return &fakeTimer{shard: s, expire: expire} }
+func (s *fakeShard) IsCancelled(payload *int) bool    { return s.getPendingRequest(*payload).isEnded }
+func (s *fakeShard) RecordRetry(request Request[int]) { s.getPendingRequest(request.Payload) }
+func (s *fakeShard) RecordLeaderChange(error)         {}
+
+func (s *fakeShard) FailRequest(request Request[int], cause error) {
+	if s.endRequest(request.Payload, nil); errors.Is(cause, ErrSlotMoved) {
+		s.movedRequests = append(s.movedRequests, request)
+	}
+}
 
 func (s *fakeShard) OpenSocket(connection *Connection[int]) Socket[int] {
 	node := s.nodes[slices.IndexFunc(s.nodes, func(node *fakeNode) bool { return node.address == connection.GetAddress() })]

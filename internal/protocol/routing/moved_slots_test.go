@@ -3,6 +3,7 @@ package routing
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,26 @@ func TestMapsOfConcurrentMovesUndoNeither(t *testing.T) {
 	expected := parseRuns(t, slot.Run{Range: low, Shard: 2, Version: 5}, slot.Run{Range: high, Shard: 3, Version: 4})
 	require.Equal(t, expected.Shards, second.KeepNewerOwners(first).Shards)
 	require.Equal(t, expected.Shards, first.KeepNewerOwners(second).Shards)
+}
+
+func TestHedgedReadIsAnsweredByTheNextOwnerOfItsSlot(t *testing.T) {
+	source, target := newFakeShard(t, DefaultRetryTimeout), newFakeShard(t, DefaultRetryTimeout)
+	source.router.shard.Slots = slot.NewFullSet()
+	source.runReads(time.Second)
+	source.pauseNode(source.leader, time.Hour)
+	for _, node := range source.nodes {
+		node.requestDelay = time.Hour
+	}
+	read := source.submitRequest(Read)
+	source.advanceClock(time.Second)
+	require.Greater(t, read.attemptCount, 1)
+
+	source.router.AdoptTable(parseRuns(t, slot.Run{Range: slot.Range{Last: slot.Count - 1}, Shard: 1, Version: 2}))
+	source.killNode(source.leader)
+	require.Len(t, source.movedRequests, 1)
+	moved := source.movedRequests[0]
+	moved.Payload, target.requests = 0, []*fakeRequest{{}}
+	target.router.SubmitRequest(moved)
+	target.advanceClock(time.Second)
+	require.Equal(t, target.leader, target.requests[0].answeringNode)
 }

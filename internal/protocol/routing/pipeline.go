@@ -222,6 +222,7 @@ func (p *pipeline[P]) isExpired(request *Request[P], now time.Duration) bool {
 func (p *pipeline[P]) failRequest(request Request[P], cause error) {
 	if p.hedges.claimResult(request.hedgeID) {
 		p.pendingCount--
+		request.hedgeID = 0 // The host may submit it to another router, whose ledger would take it for an obsolete copy.
 		p.router.host.FailRequest(request, cause)
 	}
 }

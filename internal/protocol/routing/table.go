@@ -137,7 +137,7 @@ func parseRange(entry resp.Reply, senderAddress string) (slotRange, error) {
 
 // assignProbeKeys ends because the generated keys reach every slot.
 func (t *Table) assignProbeKeys() {
-	const prefix = "leasekv-probe:"
+	const prefix = slot.ProbeKeyPrefix
 	key := []byte(prefix)
 	for number, missingCount := int64(0), len(t.Shards); missingCount > 0; number++ {
 		key = strconv.AppendInt(key[:len(prefix)], number, 10)

@@ -5,6 +5,8 @@ package defect
 var (
 	// ServiceCommitUnstored adds no record for the last commit of a grant.
 	ServiceCommitUnstored bool
+	// StalledCommitUnstored does not wake the nodes of a service that stalls before it has stored a commit.
+	StalledCommitUnstored bool
 	// ReportOmitsSharedLog reports only the batches of the own log to the peers.
 	ReportOmitsSharedLog bool
 	// FormerVoterCounts lets the service of a leader count a voter that has become a learner.
@@ -19,6 +21,7 @@ var (
 
 var _ = addSwitches(map[string]*bool{
 	"service-commit-unstored":  &ServiceCommitUnstored,
+	"stalled-commit-unstored":  &StalledCommitUnstored,
 	"report-omits-shared-log":  &ReportOmitsSharedLog,
 	"former-voter-counts":      &FormerVoterCounts,
 	"any-grant-replayed":       &AnyGrantReplayed,

@@ -17,17 +17,20 @@ var (
 	ReadIgnoresSequenced bool
 	// SharedReadIgnoresSequenced lets a reader of the leader's memory do so.
 	SharedReadIgnoresSequenced bool
+	// SharedReadIgnoresSequencedTime serves a key that such an entry has expired.
+	SharedReadIgnoresSequencedTime bool
 	// ScriptIgnoresSequenced runs scripts beside sequenced writes.
 	ScriptIgnoresSequenced bool
 )
 
 var _ = addSwitches(map[string]*bool{
-	"both-append":                   &BothAppend,
-	"send-before-publish":           &SendBeforePublish,
-	"permit-time-stands":            &PermitTimeStands,
-	"permit-never-expires":          &PermitNeverExpires,
-	"stream-continues":              &StreamContinues,
-	"read-ignores-sequenced":        &ReadIgnoresSequenced,
-	"shared-read-ignores-sequenced": &SharedReadIgnoresSequenced,
-	"script-ignores-sequenced":      &ScriptIgnoresSequenced,
+	"both-append":                        &BothAppend,
+	"send-before-publish":                &SendBeforePublish,
+	"permit-time-stands":                 &PermitTimeStands,
+	"permit-never-expires":               &PermitNeverExpires,
+	"stream-continues":                   &StreamContinues,
+	"read-ignores-sequenced":             &ReadIgnoresSequenced,
+	"shared-read-ignores-sequenced":      &SharedReadIgnoresSequenced,
+	"shared-read-ignores-sequenced-time": &SharedReadIgnoresSequencedTime,
+	"script-ignores-sequenced":           &ScriptIgnoresSequenced,
 })

@@ -4,12 +4,13 @@ package defect
 
 // Switches of sequencing. See sequencing_planted.go for the effect of each.
 const (
-	BothAppend                 = false
-	SendBeforePublish          = false
-	PermitTimeStands           = false
-	PermitNeverExpires         = false
-	StreamContinues            = false
-	ReadIgnoresSequenced       = false
-	SharedReadIgnoresSequenced = false
-	ScriptIgnoresSequenced     = false
+	BothAppend                     = false
+	SendBeforePublish              = false
+	PermitTimeStands               = false
+	PermitNeverExpires             = false
+	StreamContinues                = false
+	ReadIgnoresSequenced           = false
+	SharedReadIgnoresSequenced     = false
+	SharedReadIgnoresSequencedTime = false
+	ScriptIgnoresSequenced         = false
 )

@@ -26,6 +26,27 @@ func (s *State) ApplyFeedRecord(record *FeedRecord, includesKey func(key []byte)
 	}
 }
 
+// ApplySlotRecord is ApplyFeedRecord for slots, whose records may come from several shards in turn. Lifetimes
+// differ slightly between those, so only a record removes a key, and a request ID may be used again before it expires here.
+func (s *State) ApplySlotRecord(record *FeedRecord, slots slot.Set) {
+	if !s.feed.isActive() {
+		s.configureFeed(Stamp{FeedCapacity: MinFeedCapacity}, 0) // An active feed retains expired keys.
+	}
+	s.AdvanceTime(record.LogTime)
+	for changeIndex := range record.Changes {
+		for index := range record.Changes[changeIndex].Effects {
+			effect := &record.Changes[changeIndex].Effects[index]
+			if !slots.Contains(slot.ComputeSlot(effect.Key)) {
+				continue
+			}
+			if s.sweepExpired(sweepBudgetPerKey); !effect.Kind.IsKeyEffect() {
+				s.removeEarlierUse(effect)
+			}
+			s.storeEffect(effect, effect.computeExpiry(record.LogTime))
+		}
+	}
+}
+
 // ReplayFeedRecord is ApplyFeedRecord for a State that was restored from a whole snapshot. It also continues the feed
 // of s, and refuses a record that is not the next of the same history.
 func (s *State) ReplayFeedRecord(record *FeedRecord) error {

@@ -71,7 +71,7 @@ func (c *Core) CheckConflict() error {
 
 func describeConflict(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s; a volume was probably rolled back, and each history may hold acknowledged writes that the other lacks: "+
-		"see docs/backup.md#conflicting-histories", ErrConflict, fmt.Sprintf(format, arguments...))
+		"see docs/repair.md#conflicting-histories", ErrConflict, fmt.Sprintf(format, arguments...))
 }
 
 // ListConflictingPeers returns the nodes of another history that have sent a message within the last election timeout.

@@ -307,9 +307,15 @@ func (c *Core) observeTerm(message *Message) {
 }
 
 // handleHigherTerm reacts to a response from a later term. A leader releases and campaigns at
-// once, so that a node with a high term costs one short election (L6).
+// once, so that a node with a high term costs one short election (L6). One that lags campaigns last
+// instead, because its lag has probably let an adaptive promise expire.
 func (c *Core) handleHigherTerm(term Term) {
-	if c.leader != nil {
+	switch {
+	case c.leader == nil:
+	case c.config.Timing.IsAdaptive() && c.leader.request.isLagging():
+		c.stepDown(None, EventReleaseOnHigherTerm)
+		c.election.postponeCampaign()
+	default:
 		c.stepDown(c.config.ID, EventReleaseOnHigherTerm)
 	}
 	c.adoptTerm(term)

@@ -25,6 +25,8 @@ const (
 	_
 	// FeatureVersionTransactions means that every member keeps key revisions and applies transactions.
 	FeatureVersionTransactions
+	// FeatureVersionCorrections means that every member has the corrections of release 0.5.0 to the protocol and to the effects of entries.
+	FeatureVersionCorrections
 	// NewestFeatureVersion is the version that this build supports.
 	NewestFeatureVersion FeatureVersion = iota - 1
 )

@@ -16,9 +16,11 @@ type promise struct {
 	term   Term
 	// until is on the raw clock.
 	until clock.Instant
-	// request is the duration that has set until, or 0 if the promise is assumed. round is the newest that this process has received.
+	// request is the duration that has set until, or 0 if that is unknown. round is the newest that this process has received.
 	request time.Duration
 	round   Round
+	// isAssumed means that assumePromise has set until.
+	isAssumed bool
 }
 
 func (n *localNode) isPromised() bool { return n.now.Raw < n.promise.until }
@@ -32,7 +34,7 @@ func (c *Core) renewPromise(message *Message) {
 	}
 	request := cmp.Or(payload.RequestedPromise, payload.MaxPromise)
 	if until := c.now.Raw.Add(request); until > c.promise.until || payload.RequestedPromise != 0 && c.isNewestAppend(payload) {
-		c.promise.until, c.promise.request = until, request
+		c.promise.until, c.promise.request, c.promise.isAssumed = until, request, false
 	}
 	c.promise.round = max(c.promise.round, payload.Round)
 	// The longest duration is stored, so that a longer request waits for no sync, and no rollback can forget it.
@@ -59,6 +61,15 @@ func (n *localNode) isPromiseDurable() bool {
 // before it ended (L5).
 func (n *localNode) assumePromise(record PromiseRecord, processStart clock.Instant) {
 	if record.Term > max(n.promise.term, n.release.newest.Term) && !defect.PromiseForgotten {
-		n.promise = promise{leader: record.Leader, term: record.Term, until: processStart.Add(record.Duration)}
+		n.promise = promise{leader: record.Leader, term: record.Term, until: processStart.Add(record.Duration), request: record.Duration, isAssumed: true}
 	}
+}
+
+// endPromise follows a release. The duration of an assumed promise says nothing about the round trips, so the
+// election uses the shortest timers. If that promise expires instead, P5 leaves no time for a second election.
+func (n *localNode) endPromise() {
+	if n.isPromised() && n.promise.isAssumed {
+		n.promise.request = 0
+	}
+	n.promise.until = min(n.promise.until, n.now.Raw)
 }

@@ -56,6 +56,9 @@ func (r *promiseRequest) recordHeartbeat(lag time.Duration, timing *Timing) {
 	r.predicted.addSample(roundTripIterationCount * min(lag, timing.ElectionTimeout))
 }
 
+// isLagging reports whether the last heartbeat was late by a tenth of the shortest promise.
+func (r *promiseRequest) isLagging() bool { return r.predicted.lastSample > 0 }
+
 func (r *promiseRequest) updateDuration(now clock.Instant, timing *Timing, isSupported bool) (isShorter bool) {
 	if now >= r.periodEnd {
 		r.measured.beginPeriod()

@@ -44,7 +44,7 @@ func (c *Core) learnRelease(release Release) {
 	}
 	// A node releases only a term that it won, which it could only after every earlier lease had ended.
 	if c.leader == nil && (c.promise.term < release.Term || c.promise.term == release.Term && c.promise.leader == release.Leader) {
-		c.promise.until = min(c.promise.until, c.now.Raw)
+		c.endPromise()
 	}
 	if release.Term <= c.release.newest.Term {
 		return

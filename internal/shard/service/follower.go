@@ -20,7 +20,7 @@ type followerState struct {
 
 func (s *Service) receiveAppend(from, to raft.NodeID, message *grant.Message) {
 	g := s.grantsByID[message.FollowerGrant]
-	if g == nil || g.terms.Node != to {
+	if g == nil || g.terms.Node != to || g.leader.quorum != 0 {
 		s.refuseAppend(from, to, message)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // wakeSize is the size of unconsumed records at which a follower is woken before its next heartbeat.
@@ -108,6 +109,7 @@ func (s *Service) HasRecords() bool { return len(s.added.records) > 0 || s.hasCo
 // continue meanwhile. After an error of BeginBatch or FinishBatch, the host must call CloseGrants and nothing else.
 func (s *Service) BeginBatch() (storage.SharedWrite, error) {
 	s.added, s.writing, s.hasCommitRecords = s.writing, s.added, false
+	s.deadlines.added, s.deadlines.writing = clock.Never, s.deadlines.added
 	return s.options.Log.BeginBatch()
 }
 
@@ -116,6 +118,7 @@ func (s *Service) FinishBatch(write storage.SharedWrite, writeErr error) error {
 	if err := s.options.Log.FinishBatch(write, writeErr); err != nil {
 		return err
 	}
+	s.deadlines.writing = clock.Never
 	s.publishRecords(&s.writing)
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // Grantor is the node process behind one grant.
@@ -43,6 +44,8 @@ type Options struct {
 	Commits *grant.CommitTable
 	// FinishWrite returns an argument of SubmitWrite. It must not call the Service.
 	FinishWrite func(*Write)
+	// UpdateAlarm, unless nil, is the last step of FlushOutput. It calls UpdateStorageDeadline.
+	UpdateAlarm func()
 	Logger      *slog.Logger
 }
 
@@ -72,6 +75,7 @@ type Service struct {
 	added, writing recordQueue
 	// hasCommitRecords is true if the next batch holds a result of AddCommitRecords.
 	hasUnstoredCommits, hasCommitRecords bool
+	deadlines                            storageDeadlines
 	statistics                           Statistics
 
 	// The remaining fields only save allocations.
@@ -110,7 +114,7 @@ type openGrant struct {
 
 // New returns a service without grants.
 func New(options Options) *Service {
-	return &Service{options: options, grantsByID: map[grant.ID]*openGrant{}, members: map[int]*member{}}
+	return &Service{options: options, grantsByID: map[grant.ID]*openGrant{}, members: map[int]*member{}, deadlines: storageDeadlines{clock.Never, clock.Never, clock.Never}}
 }
 
 // GetStatistics returns the current counts.
@@ -239,7 +243,9 @@ func (s *Service) FlushOutput() {
 			g.grantor.WakeNode()
 		}
 	}
-	s.changed = s.changed[:0]
+	if s.changed = s.changed[:0]; s.options.UpdateAlarm != nil {
+		s.options.UpdateAlarm()
+	}
 }
 
 // CloseGrants sends every node back to its own log and sockets without a timeout.

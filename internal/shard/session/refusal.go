@@ -212,9 +212,10 @@ func (s *Session) isRetry(mustBeComplete bool) bool {
 // waitsForGap reports whether the refusal of r, which begins a new or resent pipeline, is delayed until a gap in the input.
 // The client then spends no retries on this connection.
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
+// A router, which alone requests backpressure, leaves the connection at the first refusal, and needs the others to continue.
 func (s *Session) waitsForGap(r *Request) bool {
 	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
-	return isFirst && !s.IsFull() && !s.hasInputGap()
+	return isFirst && !s.backpressure.isEnabled && !s.IsFull() && !s.hasInputGap()
 }
 
 func (s *Session) repeatsFirstWrite(r *Request) bool {

@@ -38,6 +38,15 @@ func TestNoWriteExecutesAfterARefusedOne(t *testing.T) {
 	}
 }
 
+func TestRouterGetsFurtherRefusalsOfALeaderAtOnce(t *testing.T) {
+	h := startRefusal(t, replica.Route{Leader: 2, Term: 2}, "-MOVED 0 node:2")
+	h.session.ReportThrottling()
+	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+	h.sendPipeline("WW")
+	h.expectReplies("-MOVED", "-MOVED")
+	require.Empty(t, h.proposals)
+}
+
 func TestLongPipelineGetsOneKindOfRefusal(t *testing.T) {
 	for _, laterRoute := range []replica.Route{{Leader: selfID, Term: 3}, {Leader: 3, Term: 3}, {Term: 3}} {
 		for expected, route := range map[string]replica.Route{"-MOVED 0 node:2": {Leader: 2, Term: 2}, "-TRYAGAIN": {Leader: selfID, Term: 1}} {

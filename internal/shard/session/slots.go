@@ -18,6 +18,9 @@ var errSlotUnavailable = errors.New("the slot is not served, or is being release
 
 // servesSlot reports whether state, that of the replica, may answer r.
 func (g *Group) servesSlot(state *kv.State, r *Request) bool {
+	if r.command.IgnoresSlotTable {
+		return true
+	}
 	if !state.HasSlotTable() {
 		return !g.RequiresSlotTable
 	}

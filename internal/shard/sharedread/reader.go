@@ -73,7 +73,8 @@ func (r *Reader) isAffectedBySequenced(keySlot int, values []kv.SharedValue) boo
 		return true
 	}
 	index, maxTime := r.commit.LoadSequenced(keySlot)
-	return len(values) > 0 && (index > published.DelegatedIndex || kv.HasExpiryBy(values, maxTime)) && !defect.SharedReadIgnoresSequenced
+	return len(values) > 0 && (index > published.DelegatedIndex || kv.HasExpiryBy(values, maxTime) && !defect.SharedReadIgnoresSequencedTime) &&
+		!defect.SharedReadIgnoresSequenced
 }
 
 const (

@@ -78,7 +78,13 @@ func rewriteChecksums(name string, contents []byte) {
 		binary.LittleEndian.PutUint32(rest[4:], checksum)
 		rest = rest[end:]
 	}
-	for offset := firstBatchOffset; strings.HasPrefix(name, segmentPrefix) && offset < len(contents); offset += vfs.SectorSize {
+	if strings.HasPrefix(name, segmentPrefix) {
+		rewriteSectorChecksums(contents)
+	}
+}
+
+func rewriteSectorChecksums(contents []byte) {
+	for offset := firstBatchOffset; offset < len(contents); offset += vfs.SectorSize {
 		if data := contents[offset:][:vfs.SectorSize]; !isZero(data) {
 			binary.LittleEndian.PutUint32(data, computeSectorChecksum(data, int64(offset)))
 		}

@@ -42,6 +42,8 @@ type grantSchedule struct {
 	log SharedLogReference
 	// isServiceStalled is true from a timeout until the service's next signal.
 	isServiceStalled bool
+	// isCheckpointRequested is true from RequestCheckpoint until the next own batch.
+	isCheckpointRequested bool
 	// observer replaces Options.WriteObserver, which then sees each AppendWrite once and no checkpoint.
 	observer                                   WriteObserver
 	checkpointSize                             int
@@ -64,7 +66,7 @@ func (g *grantSchedule) postponeGrants() {
 }
 
 func (g *grantSchedule) isCheckpointDue(consumedSize int) bool {
-	return consumedSize >= g.checkpointSize || consumedSize > 0 && g.now.Sub(g.checkpointTime) >= checkpointInterval
+	return g.isCheckpointRequested || consumedSize >= g.checkpointSize || consumedSize > 0 && g.now.Sub(g.checkpointTime) >= checkpointInterval
 }
 
 // AttachService selects the shared log of later grants. The zero value selects none. AdvanceGrant must follow.
@@ -75,6 +77,9 @@ func (s *Store) AttachService(log SharedLogReference) {
 
 // HandleServiceSignal is called when the service has woken the node. AdvanceGrant must follow.
 func (s *Store) HandleServiceSignal() { s.grants.isServiceStalled = false }
+
+// RequestCheckpoint is called when the service is late in storing the commits that it has acknowledged. AdvanceGrant must follow.
+func (s *Store) RequestCheckpoint() { s.grants.isCheckpointRequested = s.grants.segment != nil }
 
 // AdvanceGrant consumes what the service has published, and may complete the pending AppendWrite.
 // After LoadContents, the caller runs it in each iteration of the event loop, before any AppendWrite.

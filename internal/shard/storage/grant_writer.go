@@ -203,7 +203,7 @@ func (g *grantWriter) writeOwnBatch(write raft.Write) {
 	for index := range write.Entries {
 		g.recordFailure(write.Entries[index].VerifyChecksum())
 	}
-	g.isWriting, g.consumedSize, g.checkpointTime = true, 0, g.now
+	g.isWriting, g.consumedSize, g.checkpointTime, g.isCheckpointRequested = true, 0, g.now, false
 	g.commit, g.commitAck = write.Commit, write.CommitAck
 	g.store.appendOwnWrite(&write, g.naming, g.finishOwnBatch)
 }

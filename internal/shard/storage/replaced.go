@@ -10,7 +10,7 @@ import (
 
 // A snapshot of another epoch may lack acknowledged writes of the log that it replaces. That log is therefore
 // renamed, not deleted or recycled. The batch that adopts the snapshot starts a segment, so the earlier
-// segments and their snapshot are a complete log, which loads without a manifest (docs/backup.md).
+// segments and their snapshot are a complete log, which loads without a manifest (docs/repair.md).
 
 // replacedFile is a segment or the snapshot of a log that a snapshot of epoch has replaced.
 type replacedFile struct {

@@ -7,3 +7,6 @@ import "golang.org/x/sys/unix"
 func (l *Loop) WatchSignals(fd int, onSignal func()) error {
 	return l.registerDescriptor(fd, unix.EPOLLIN|unix.EPOLLET, source{priority: priorityWatch, handleEvent: func(uint32) { onSignal() }})
 }
+
+// UnwatchSignals ends a WatchSignals.
+func (l *Loop) UnwatchSignals(fd int) { l.unregisterDescriptor(fd) }

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// feedOrder keeps each key's records in order across a move: it delivers a slots-in only after the slots-out with the same ID.
+// It needs no state in the checkpoint, because that slots-out is either behind a cursor, or is found by reading to the end.
+type feedOrder struct {
+	mutex sync.Mutex
+	// shards is indexed by number. It had every shard at listTime.
+	shards   []feedProgress
+	listTime time.Time
+}
+
+type feedProgress struct {
+	completeTime time.Time
+	// moveID is that of the last delivered slots-out, or of a later slots-in. The IDs in a shard's feed increase.
+	moveID int64
+}
+
+func (o *feedOrder) runLocked(task func()) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	task()
+}
+
+// isReleased reports whether the slots-out of moveID, which was committed before receiveTime, has been delivered.
+func (o *feedOrder) isReleased(target int, moveID int64, receiveTime time.Time) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	areAllPast := o.listTime.After(receiveTime)
+	for shard, progress := range o.shards {
+		if shard != target && progress.moveID == moveID {
+			return true
+		}
+		areAllPast = areAllPast && (shard == target || progress.moveID > moveID || progress.completeTime.After(receiveTime))
+	}
+	return areAllPast
+}
+
+// sendInOrder passes batch to send, in several parts if it has a slots-in. It reports whether all were delivered.
+func (o *feedOrder) sendInOrder(ctx context.Context, batch FeedBatch, send func(FeedBatch) bool) bool {
+	var moveID int64
+	for index := 0; index < len(batch.Entries); index++ {
+		// Quotes inside strings are escaped, so no key or value matches.
+		if !bytes.Contains(batch.Entries[index].Data, []byte(`"command":"slots-`)) {
+			continue
+		}
+		record, err := batch.Entries[index].DecodeRecord()
+		if moveID = record.Amount; err != nil || record.Command != "slots-in" {
+			continue
+		}
+		if index > 0 && !send(FeedBatch{Shard: batch.Shard, Entries: batch.Entries[:index:index], Cursor: batch.Entries[index-1].ID}) {
+			return false
+		}
+		batch.Entries, index = batch.Entries[index:], 0
+		o.runLocked(func() { o.shards[batch.Shard].moveID = moveID })
+		receiveTime := time.Now()
+		if !clock.PollUntil(ctx, minFeedInterval, minFeedInterval, func() bool { return o.isReleased(batch.Shard, moveID, receiveTime) }) {
+			return false
+		}
+	}
+	if !send(batch) {
+		return false
+	}
+	o.runLocked(func() {
+		progress := &o.shards[batch.Shard]
+		if progress.moveID = max(progress.moveID, moveID); !batch.CompleteTime.IsZero() {
+			progress.completeTime = batch.CompleteTime
+		}
+	})
+	return true
+}
