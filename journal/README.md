@@ -107,6 +107,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Roofline](roofline.md)
 - [The machine service as a process](service-process.md)
 - [Read links](read-links.md)
+- [Sequencing in the service](sequencing.md)
 - [The first run of the main job](first-run.md)
 - [How the event loop waits](event-loop-wait.md)
 - [io_uring against epoll](io-uring.md)
@@ -145,6 +146,7 @@ Each entry records one decision: the problem, the options with their measurement
 
 - [A generator that is not the bottleneck](bench-driver.md)
 - [The machine service on separate machines](service-on-separate-machines.md)
+- [Growth and sequencing on separate machines](growth-on-separate-machines.md)
 - [Checking every answer at four million requests a second](bench-checker.md)
 - [Checking histories from outside](history-checker.md)
 - [Checking reads that need no leader](checking-availability.md)
@@ -157,6 +159,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Fuzzing, and clients beyond the limits](fuzzing-and-limits.md)
 - [Finding the process of a node](fault-signals.md)
 - [One launcher, and the race detector](launcher-and-race-detector.md)
+- [`go test ./...` on two cores](tests-on-two-cores.md)
 - [An audit that shares no code](audit.md)
 - [Finding leaks under random faults](soak.md)
 - [Tests on separate machines](separate-machines.md)

@@ -3,6 +3,35 @@
 `leasekv chaos` uses the project's own client, and for P3 the intervals that the nodes record. A wrong assumption in
 both the product and its checker would pass. The audit was written from the documentation alone.
 
+## What is promised, and what checks it
+
+The list comes from the customer's requirements and the manual. "Chaos" is `leasekv chaos`; the other names are in `test/audit`.
+
+| Promise | Source | Check |
+|---|---|---|
+| P1: a write survives a minority, a full restart and a power loss | guarantees | `checkFinalBalances`, `readReceipts`, `readSequences`, `readConstantKeys` |
+| P2: no stale read, on any path, also from followers and deposed leaders | guarantees | `checkAccounts` |
+| P3, P4: no overlapping leases; a delay or a retryable error | guarantees | `checkExclusions`, `readAccounts`; chaos for the recorded intervals |
+| P5: reads resume within 2 E | guarantees | `checkResumption`, `checkLeaseResumption`; `findStalledClient` for each kind of client |
+| P6: a bad disk catches up first | guarantees | `loseDisk`; chaos for the shared log |
+| P7: a request ID applies once, also on another path and after a move or a restore | guarantees, resizing | `writeBatch`, `repeatDebits`, `sendPayment` |
+| P8: money is conserved | guarantees | `readFinalBalances`, `checkCardSum`, `acceptPayment` |
+| P9: the feed is complete and in each key's order, also across moves and checkpoints | change-feed | `checkFeed`, `acceptChange` |
+| F1 to F3 | requirements | `late-acks`, `skew-clocks`, `cutMachine`; chaos `f1-*` to `f3-*` |
+| Commands and transactions reply as documented; "not executed" is true, also from a gateway or the Go client | commands, clients | `acceptPipeline` |
+| A gateway keeps the order of a connection's writes to a slot | gateway | `checkOrder`, `acceptPipeline` |
+| Scripts and `WATCH` are atomic beside sequenced debits | scripts, transactions | `checkCounter` |
+| Nothing expires early, also after a move | guarantees, resizing | `checkExpiry`, `readReceipts` |
+| `SCAN` misses no key, and `DBSIZE` counts each slot once, during moves | gateway, clients | `runClusterScans`, `checkKeyCount` |
+| A full shard refuses new debits, and executes none of them | commands | `exceedMemoryLimit` |
+| TLS, roles and rules apply on every path; a change is in force when its command returns | security | `checkAccess`, `checkRoles`, `runRuledClient` |
+| A failed service, supervisor or configuration group costs only time | operations | `services`, `supervisors`, `random` |
+| The cluster can lose any zone | zones | `kill-zone`, `pause-zone`, `cut-zone` |
+| A plan continues after any failure | maintenance, resizing | `grow`, `shrink`, `restart-plan`, `power-loss` |
+| A backup is complete and consistent | backup | `restoreBackup` |
+| A rolling upgrade from 0.3.0 loses nothing | maintenance | `upgradeMachines` |
+| Latency, the archive, import, certificate rotation, identity files | | Not audited: benchmarks and their own tests |
+
 ## Design
 
 A general linearizability search is exponential in the uncertain writes, so chaos applies it only to sampled keys. The
@@ -45,6 +74,55 @@ Each change below was built with `go build -overlay` and audited on 4 shards wit
 
 Two first attempts passed. With only `cut-leader`, the fast log time went unnoticed, probably because nearly every TTL spans a
 failover, in which log time stops. And the quorum mode is tested in two places, so removing one changed nothing.
+
+## Gateways, the Go client and slot moves
+
+`leasekv local` has one supervisor, so a second part runs six `leasekv machine` processes. Both parts have the same clients. Keys are grouped by their first shard, and
+the checks of an account hold wherever it moves. Probes do not follow a moved key, so P3, P4 and P6 stay in the first part.
+
+Each defect below ran on 2 shards with `fixed-1s`. The switches of moves have no name for `LEASEKV_DEFECT`, and were set with `go build -overlay`.
+
+| Planted defect | Scenario | Violated |
+|---|---|---|
+| `feed-omits-declines` | `kill-zone` | P9, 20 times |
+| `effects-are-unconditional` | `services` | Scripts and `WATCH`, 47 |
+| `script-ignores-sequenced` | `services` | Scripts and `WATCH`, 3 errors that permit no retry |
+| `void-refunds-capture` | `rules` | Commands, 1 |
+| `service-acks-before-sync` | `power-loss` | P5: both shards stopped for good |
+| `shared-read-ignores-sequenced` | `pause-leaders` | P2, 278 |
+| `stream-continues` | `bursts` | Order, 11 |
+| Activation omits the remaining effects | `grow,shrink` | P1, 615; P2, 4,905 |
+| A read executes in a slot that is not served | `grow,shrink` | P2, 16 |
+| Expiry times are not converted | `grow,shrink` | P1, 110 TTLs that were too short |
+
+Two of these passed under random pauses, and needed an event of their own:
+
+- `shared-read-ignores-sequenced` needs a read from a follower and then one from the leader's memory, both while the leader is paused. Closed-loop readers were already waiting at that leader.
+- `stream-continues` needs a declined write with an accepted one behind it. Streaming 30 debits in fragments did not cause that, nor did 3,000 debits at once, which still fit the service's windows. With request IDs of 128 bytes they overflow.
+
+Five are **not** detected, and remain the simulator's: `read-ignores-sequenced`, `shared-read-ignores-owner`, `pending-ignores-hold-keys`, a write in a slot that is not served, and a read that ignores a pending release.
+Each probably needs a request within a window of microseconds, or is hidden by a second guard.
+
+The first runs had three false alarms. P5 counted the period in which debits get `OOM`, and the time before the probes had started. And a moved key's TTL may exceed the one that was set.
+They also found [a client that never recovered](bugs/client-with-rules-finds-no-leader.md), which showed only as a slow shutdown, because P5 counts the answers of any client. Since then each kind of client must get answers after each event.
+
+### At peak
+
+64 x 5 nodes with TLS and the default timing, on 22 CPUs shared with the audit. [The soak](soak.md#31-minutes-with-services-at-24bfb5e0) of the same day gave no wrong answer, but missed P5 twice and left P3 inconclusive once.
+
+| Commit | Part and scenarios | Load | Answered reads/s, debits/s | Verdict |
+|---|---|---|---|---|
+| fc98dca0 | `machines`: `pause-leaders`, `bursts`, `services`, `grow` to 80, `kill-zone`, `rules`, `supervisors`, `memory-limit`, `cut-zone`, `power-loss` during the return to 64 | 227 s | 371,719, 22,597 | Passed |
+| 8fc0d265 | `shards`: everything | 177 s | 360,056, 22,190 | **Failed**: commands once, P8 45 times, P9 100 times. The other promises passed |
+| 88c1cab8 | `machines`: the rolling upgrade from 0.3.0, then interrupted for lack of time | 296 s | 351,329, 21,034 | Incomplete: no violation in 104 million reads, but no final read, so no verdict on P1 or P9 |
+| 71d6b101 | `shards`: everything, after the audit's two corrections below | 177 s | 358,216, 21,995 | Passed |
+
+These commits have the same product code.
+
+The one reply was `EXECABORT` for a valid transaction at a gateway, 24 s into the outages. The probable cause is another client's `WATCH` that got `TRYAGAIN`: go-redis then pools the connection without `UNWATCH`, and a failed `WATCH` aborts the next transaction.
+That was reproduced on one shard, but the audit does not record connections. It is now a known issue of the library.
+The reports of P8 and P9 came from the audit. After any violation, its final read did not wait for the last holds of 1 s, and so saw them open. In the examples whose feed was printed too, the last record equals the sum of the replies.
+The audit now sends `UNWATCH` after a failed `WATCH`, and always awaits those holds.
 
 ## Separate machines
 

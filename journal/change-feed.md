@@ -48,3 +48,11 @@ CPU time and read p99 follow the steal time, so the runs cannot resolve a differ
 - A new shard has feature version 0 until its first leader has heard every member, and writes of that time had no record. The leader now holds writes for that, during the first half `request_timeout` of log time, and `init` returns only after the version has risen.
   Holding without a bound was rejected: one dead member would stop the writes of a shard that 0.1.0 has written.
 - `leasekv feed` kept the cursor `0` in its checkpoint for the first second. After a crash then, it continued at whatever was oldest. It now saves a real position before it prints a shard's first record.
+
+## Slot moves
+
+| Question | Chosen | Rejected by reasoning |
+|---|---|---|
+| Reaching a shard without slots | The key's number selects the shard, and other nodes answer `ASK`. Gateways and the Go client follow that on a separate connection | Forwarding in the node, where a stopped shard would block a gateway's shared connection; routers for such shards, which need a key to probe with |
+| Each key's order | At `slots-in`, wait until every other feed has delivered the `slots-out`, a later move, or its end | Open moves in the checkpoint, which a consumer that starts at the end cannot know |
+| Retirement | The document keeps the last record's ID, and the stream remains as a trimmed one | Dropping it from `FEEDS`: a consumer that was down would miss its last records without an error |

@@ -50,3 +50,16 @@ because the clock faults of a scenario permit some.
 
 Every hold has the amount 1 and every capture 1 or 2, so each limit still only falls and keeps its two bounds ([bench-checker](bench-checker.md)). Partial captures
 are therefore not measured. For the mass expiry, writes end before the first deadline, and from then on an expiry counts as one more write: the version is mirrored at its peak, and the floor keeps rising.
+
+## A search that timed out
+
+In six minutes of `chaos random --gateways` on 4 shards, one group of 533 commands exceeded the timeout of 60 s. Two writes were unanswered just before an outage of 10 s, with 218 reads in it, and never executed.
+The search tried each of them, and each open expiry, at every position. The history was linearizable.
+
+| Change | Search |
+|---|---|
+| An expiry no sooner than 0.9 s after its hold | Over 20 s |
+| An unanswered write starts with the last `OUTCOME` that did not know it, and an expiry with the last that showed its hold open (chosen) | 2.8 s |
+| That, and a hash of the state for Porcupine's cache | 2.7 s; dropped |
+
+Shorter intervals can only reject more histories, and these bounds hold in every legal order.

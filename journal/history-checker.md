@@ -13,6 +13,8 @@ must not grow with a 30-minute run at peak load.
 - **Two reads for each value.** Those probes leave over a thousand concurrent reads. No key holds a value twice, so the
   read of a value that ends first and the one that starts last constrain the order as much as all of them. A test compares
   the verdicts with and without this reduction on 3,000 random histories.
+- **A read ends with the write that replaced its value.** A connection that stalls delivers reads of hundreds of different values up to 30 s late. A search that passes such a write
+  first explores all later orders before it backtracks: one [history](growth-on-separate-machines.md#stalled-connections) exhausted 32 GiB. With the earlier end it passes in 16 s. A test compares the verdicts here too.
 - **Every write returns the previous value.** A wrong order then fails at the next step of the search, and the writes
   alone reveal a lost write. That separates P1 from a merely stale read.
 - **Keys are replaced** after 600 writes or 3 unknown outcomes. Cutting one key's history into segments was rejected,

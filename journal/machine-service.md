@@ -130,6 +130,7 @@ The scenarios of forks, rollbacks and corruption first ran only without the serv
 | Difference | Cause | Result |
 |---|---|---|
 | A power loss 400 ms after a commit erased it, so a fork could continue | A sleeping follower stored its last commit after up to 0.6 s, not 200 ms | The service adds a record without entries after 150 ms: at most 7 syncs a second on a machine, and no wake-up. Polling by the followers would add about 2,000 wake-ups a second for 64 shards, by calculation |
+| The same, if the service stalled within those 150 ms | Nothing woke its followers | The service arms one `timerfd`, which all its nodes watch, before it acknowledges. That takes about 14 system calls a second. An early heartbeat was rejected, because the leader may be cut off |
 | A peer's batch report did not expose a rollback | Reports counted only checkpoints, which added a second | Reports hold the last index under the grant. Reporting each checkpoint at once was tried first. It met the one-second bound under load, but not for a single write |
 | After an immediate power loss, a holder neither saved the write nor knew it to be committed (9 of 301 seeds) | The writes that open the grants were erased too. Their stored commit stopped the fork, so the last write stayed in the log as uncommitted | No defect: `recover` commits the whole log. The check now performs that recovery and requires the value. It also runs with an earlier write and no service |
 | A quorum read waited 100 ms (1 of 80 runs) | An idle grant closed between a round's arrival and its answer, and the leader waited for the route's timeout | The service refuses what a closing grant leaves unanswered |
@@ -143,5 +144,4 @@ Replaying another grant's records fails their checksum, which covers the grant's
 ## Limits
 
 - A sleeping follower reports an isolated write to its peers at its next heartbeat, not at once.
-- A service that stalls within 150 ms of a commit leaves it to its nodes, which store it after up to 0.6 s.
 - After a power loss under load, each node reads both files of the shared log.

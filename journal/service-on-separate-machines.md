@@ -32,7 +32,7 @@ In the last sample before each loss, `leasekv_service_open_grants` was 16 on eve
 | All five, `/dev/shm` deleted (five times, both profiles) | 13.6 to 15.1 s | 13.8 to 15.1 s |
 | All five, `/dev/shm` kept (once) | 8.2 s | 8.2 s |
 
-No request reached its timeout of 20 s. After the first run, `status` warned of [saved writes](../docs/backup.md#saved-writes) on nine nodes, and does so until an operator deletes the files.
+No request reached its timeout of 20 s. After the first run, `status` warned of [saved writes](../docs/repair.md#saved-writes) on nine nodes, and does so until an operator deletes the files.
 
 ### The inconclusive keys
 
@@ -43,7 +43,7 @@ It found no violation, and reported a planted stale read on each key.
 Seven more of the 80 `READONLY` connections stalled at the same election, until the next power loss 15 s later. In the second run, five stalled for the prober's timeout of 6 s.
 The first guess was a read that the node never resumed. But the late replies hold the values of the times at which they were requested, or of the election, so that node had executed them on time.
 The stalls begin when the client sends its backlog of over a million requests, and 14 s fits six TCP retransmissions with backoff. Packet loss in the tunnels is thus likely,
-but no TCP counters were recorded, and it does not explain why the other probe connections waited at most about 4 s. The cause is open.
+but no TCP counters were recorded, and it does not explain why the other probe connections waited at most about 4 s. A [later test](growth-on-separate-machines.md#stalled-connections) refuted that guess.
 
 ## Limited disks
 

@@ -17,7 +17,14 @@ The [state machine](slot-moves.md) could move slots, but no process drove it, no
 ## What went wrong
 
 - The first redirect for a moved slot left the connection's other writes running. The simulator's check of connection order failed at its first seed, so it now ends them, as a handover does.
-  That has a price: six redis-py clients that wrote without pause got five retryable errors in 160,000 writes during seven resizes.
+  That has a price: six redis-py clients that wrote without pause got 18 errors in 180,555 writes during 13 resizes.
+  Their counters had seemed wrong. With the reply of each command checked, none was: 16 pipelines had run in part, and had reported `UNCERTAIN` for the rest.
+- The source of a move still leads, so it held the writes behind a redirected one until a gap of 600 ms, as it does for a stock library after a returned leadership. Gateways waited for those replies.
+  Without that wait for routers, the longest request of a gateway in five small resizes fell from 618 to 51 ms.
+- A plan that followed a retirement or a removal within 2 s gave its new nodes ports that were still bound. The document now lists the removed nodes, and the next plan waits up to 5 s for them.
+  Never reusing their ports would have left the documented range, and a wait in the supervisor misses the other supervisors of a host.
+- `init` and a full `restore` still refuse a file with `initial_shard_count`. A machine with a file from before the resize would join that incarnation, and divide the slots differently.
+  Slot tables in the first snapshots would make that safe, but need a reassignment before any configuration group exists. That was not built.
 - Nodes got no document while slots moved, to spare their CPUs. But commands take the document from nodes, so `status` showed a serving shard as starting. That change is now delivered.
 - A move could fill its target up to `memory_limit_mib`, where the target refuses its own debits. It now stops at 90%.
 - A review found that a `recover` between an activation and its record leaves the only copy on a shard without recorded slots, which a cancellation would have retired. Retirement now reads the shard's table.
@@ -26,7 +33,7 @@ The [state machine](slot-moves.md) could move slots, but no process drove it, no
 
 ## Pacing does not hold the read p99
 
-Growing from 64 to 80 shards at peak, with 100 million keys and 400 nodes on 32 vCPUs, gave a read p99 of 44 ms instead of 2. The p99 of single seconds was:
+With 16 moves at a time, growing from 64 to 80 shards at peak, with 100 million keys and 400 nodes on 32 vCPUs, gave a read p99 of 44 ms instead of 2. The p99 of single seconds was:
 
 | Phase | Read p99, ms |
 |---|---|
@@ -35,5 +42,46 @@ Growing from 64 to 80 shards at peak, with 100 million keys and 400 nodes on 32 
 | Further documents, and the first 16 snapshots (2 s) | 130-180 |
 | Moves and purges (75 s) | 8-100, mostly 10-45 |
 
-No profile was taken. The pacer limits only the chunks: it slows neither snapshots, purges and documents, nor the start of further moves.
-It also sees only the time inside a leader, and not the queue before a gateway that lacks a CPU.
+## What delays the reads
+
+These are single runs of instrumented builds at peak, with 25 million keys, through the gateways. Without a move, the read p99 was 2.5 ms.
+
+| Run | Seconds | Read p99, ms | Pause, median and worst, ms | Followers' cores, of 9 | Steal; generator lag, ms |
+|---|---|---|---|---|---|
+| 64 to 80 shards, 16 moves at a time | 35, of which 23 moved slots | 42 | 42, 185 | 7.8 | 1.4; 1.1 |
+| 80 to 64, 4 at a time | 32 | 6.5 | 10, 57 | 4.5 | 0.4; 0.4 |
+
+A move is limited by its commits, and takes about half a core on all replicas together. Sixteen saturated the followers' CPUs, and gained little time. The pacer saw congestion in 2% of their steps,
+because a new target has no reads, and the delay arises before a gateway's loop. The default is now four.
+
+What remains is CPU time that others take from the gateways' loops. At peak, the five busy loops and the leaders beside them use over 90% of their CPUs, and a chunk or a purge step takes 0.4 ms of a leader.
+In the loops' iterations above 2 ms, the loop itself ran for a fifth of the time. Each document for all 400 nodes gave a second of 20 to 150 ms.
+
+| Change | Gain by itself |
+|---|---|
+| The slot map is not rebuilt after each chunk | Leaders built 7,500 maps in a growth instead of 17,100 |
+| The map is built from intervals | None under load: still 0.1 ms on a leader, probably for the allocation and cold caches |
+| CRC-16 over eight bytes a step | 12 instead of 49 ns for 16 bytes. Its share of the profile of two resizes fell from 31 to 9 core-seconds. The tables take 4 KiB instead of 512 bytes |
+| New nodes start 25 ms apart; documents reach the nodes 5 ms apart instead of 1 | Not isolated |
+| Prefetching the keys of chunks and purges | 0.41 to 0.42 ms a chunk instead of 0.43, which is noise. Not kept |
+| One document for the starts of all new shards | Not kept: while one shard could not start, `status` showed the others as starting too |
+
+The first instrumented run was useless. All processes appended to one trace file, so leaders and gateways waited for its lock behind preempted followers, and reads queued for 22 s.
+A wrong guess was that clients see a longer pause than the mover: on an idle cluster, the longest read of a moving key took 5 to 11 ms, against a pause of 4 to 8.
+
+## The result at full size
+
+One run each, at peak with 100 million keys, and four moves at a time. No request failed.
+
+| Run | Seconds | Read p99, ms | Pause, median and worst, ms | Write p99 and longest write, ms | Steal; generator lag, ms |
+|---|---|---|---|---|---|
+| 64 to 80 shards, gateways | 136 | 4.5 | 11, 47 | 19, 140 | 0.8; 0.7 |
+| 80 to 64, Go client | 94 | 2.2 | 7, 44 | 10, 2,202 | 0.3; 0.3 |
+
+So a shrink takes about as long as a growth, and the earlier one, which a limit of 215 s for both had cut off, need not have been stuck.
+The growth misses 2 minutes by its first 14 s, in which the new shards start and wait for one election timeout. Five moves at a time would probably meet it, and were not measured.
+The gateways miss 2 ms also without a move: single seconds had 2 to 3 ms before the first one, and mostly 3 to 5 ms afterwards. The start of the new shards gave one second of 74 ms.
+
+**Writes stall in a shrink, and the cause is open.** In a third of its seconds, the longest write took 1.4 to 2.2 s, while reads and the median write were unaffected. With 25 million keys and gateways, the longest took 0.7 and 1.0 s.
+No growth had such a stall, and neither had shrinks to 4 and 8 shards of the same size on four CPUs. The trace showed no late redirect of a write, and did not separate slow commits from those of the preload.
+The candidates are the admission of a large target, which an overdue snapshot or a lagging apply closes, and the followers' own syncs after they have left their grants.

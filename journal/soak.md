@@ -66,3 +66,24 @@ so it is not proof. The next run should record it (`mpstat 60`).
 Seed 1435665977, 64 x 5 at 396,232 reads/s and 24,718 writes/s: P1 to P7 held over 3,378 faults and 634 million answers, and all 19 series were level. 5.96 million requests failed under those faults.
 The shards without faults had a read p99 of about 12 ms and a write p99 of about 61 ms. The CPUs were about 80% busy, and the cause is not traced.
 An hour at b33963f was healthy at its 46th round, but its machine was shut down before the end, so it has no verdict.
+
+## 31 minutes with services, at 24bfb5e0
+
+`chaos random --shards 64 --duration 30m --gateways --request-id-retention 5m --check-timeout 2m`, seed 1959474290, on 22 CPUs that were 89% busy, with 0.7% steal.
+It sent 394,742 reads/s and 24,587 writes/s under 3,964 faults, and 10.5 million requests failed under them. `random` was chosen because `soak` has no consumer of the feed, so this run says nothing about leaks.
+The nodes' directories reached 27 GB. No answer was wrong: P1, P2, P4 and P6 to P9 held over 800 million answers. The run still **failed**, for two reasons. Neither is fixed.
+
+**P5 was violated twice,** with gaps of 22.2 and 21.3 s. Both were `f1-restart`, in the same round: three voters restart with a loop lag of 300 ms, and the other two are unreachable.
+
+| Phase, from the logs | Shard 19 | Shard 61 |
+|---|---|---|
+| From the end of the outage until the last node has copied a peer's newer entries | 8.0 s | 7.4 s |
+| Until the campaign: a restarted node waits for absent peers, one election timeout from the end of its load | 9.8 s | 9.3 s |
+| The election | 1.3 s | 1.4 s |
+| Until a probe sees a lease read | 3.1 s | 3.3 s |
+
+In the run's 15 other restarts of four nodes of a shard, the first lease began after 15.2 to 17.6 s. The first phase includes loading, which the promise excludes and the check counts; the logs do not separate it from the exchange under lag.
+
+**P3 was inconclusive once.** On shard 58, two nodes were down and a third was paused. The leader's lease ended, and it answered for two more seconds, in up to 0.1 s each, while `lease_reads` stood still and writes kept committing.
+Those were quorum reads, for which the paused node's service [answers](../docs/internals/grants.md) without renewing the lease. No other node served until 10 s later. The check assumes that every confirmation renews the lease,
+which was true before services. It should exempt an answer without a counted lease read while a follower is paused.
