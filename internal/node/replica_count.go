@@ -13,7 +13,11 @@ import (
 
 // checkReplicaCount covers a cluster file with a later revision of the shard, which does not list the initial members.
 // Where the initial members do not reveal the original value, it expects the one with which the directory has run.
+// The configuration group has as many initial members as there were machines for it, whatever replica_count is.
 func (n *node) checkReplicaCount() error {
+	if n.isGroupNode() {
+		return nil
+	}
 	cluster, shard, state := n.options.Cluster, n.self.Shard, n.store.GetHardState()
 	file, recorded := n.newRecordFile(filepath.Join(n.options.DataDirectory, storage.ReplicaCountName)), 0
 	file.loadContent(func(data []byte) (err error) {

@@ -225,3 +225,15 @@ func (c *cluster) requireMachines(expected ...string) {
 		require.Equal(c.t, len(expected), actual.CountVoters())
 	}
 }
+
+// requireRestartableGroup restarts the machines, and requires that the group runs with one voter on each and stores a change.
+func (c *cluster) requireRestartableGroup(machines ...string) {
+	c.t.Helper()
+	c.killMachines(machines...)
+	c.startMachines(machines...)
+	group := c.getClient().GetGroupClient()
+	require.Equal(c.t, machines, listMachines(group.GetCluster().Nodes))
+	_, err := group.WaitForNodes(testcluster.NewContext(c.t), group.GetCluster().Nodes)
+	require.NoError(c.t, err)
+	c.requireSuccess("setting", "set", "feed_size_mib=17")
+}

@@ -137,4 +137,5 @@ func TestWipedMachinesThatKnowNoSurvivorJoinARecoveredGroup(t *testing.T) {
 	testcluster.RequireSubstrings(t, c.requireSuccess("recover", "--force"), "the configuration group runs on m1, m2, m3, m4", "shard 2 serves in epoch")
 	c.requireSuccess("drain", "m1")
 	c.requireMachines("m1", "m2", "m3", "m4")
+	c.requireRestartableGroup("m1", "m2", "m3", "m4")
 }
