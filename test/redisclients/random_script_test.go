@@ -3,6 +3,7 @@ package redisclients_test
 import (
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,9 @@ var luaGrammar = map[string][]string{
 		"do local function g(...) S return E, ... end local x, y = g(E, E) V, V = x, y end",
 		"do local c = E closures[#closures + 1] = function() return c end S end",
 		"for i = 1, 2 do if E then local x = E closures[#closures + 1] = function() return x, i end break end end",
+		"for _, i in ipairs({1, 2}) do do local x = E closures[#closures + 1] = function() x = not x return x, i end if E then break end end S end",
+		"while true do if E then local x = E local function g() return x end closures[#closures + 1] = g break end break end",
+		"repeat local y = E do local x = E closures[#closures + 1] = function() return x, y end if E then break end end S until true",
 	},
 	"E": {
 		"V", "V", "nil", "true", "false", "N", "E and E", "E or E", "(E or E) and E", "(E and E)", "not (E)", "(E) == (E)", "(E) ~= (E)", "N < N", "N >= N",
@@ -44,7 +48,7 @@ func TestRandomScriptsMatchValkey(t *testing.T) {
 		local function f(...) calls[#calls + 1] = type((...)) return ... end
 		local t = {m = function(_, ...) return ... end}
 		S S S
-		for _, closure in ipairs(closures) do f(closure()) end
+		for _, closure in ipairs(closures) do calls[#calls + 1] = {(f(closure()))} end
 		return {{a}, {b}, {c}, {t.x}, {t[1]}, type(a), type(b), type(c), n, calls}`
 	forEachServer(t, func(t *testing.T, seed uint64, exchange func(...[]string) (expected, actual []string)) {
 		random := rand.New(rand.NewPCG(seed, 3))
@@ -55,6 +59,18 @@ func TestRandomScriptsMatchValkey(t *testing.T) {
 		expected, actual := exchange(commands...)
 		for index, command := range commands {
 			require.Equal(t, expected[index], actual[index], command[1])
+		}
+	})
+}
+
+func TestLargeConstructorsMatchValkey(t *testing.T) {
+	forEachServer(t, func(t *testing.T, _ uint64, exchange func(...[]string) (expected, actual []string)) {
+		for _, length := range []int{25_549, 25_550, 25_551, 25_552, 25_600, 32_000} {
+			for _, last := range []string{"2", "unpack({2, 3})", "x = 2"} {
+				source := "local sum, list = 0, {" + strings.Repeat("1,", length-1) + last + "} for i, n in pairs(list) do sum = sum + (tonumber(i) or 0) * n end return {sum, #list}"
+				expected, actual := exchange([]string{"EVAL", source, "0"})
+				require.Equal(t, expected, actual, "%d elements that end with %s", length, last)
+			}
 		}
 	})
 }

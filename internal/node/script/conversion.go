@@ -39,10 +39,13 @@ func checkString(state *lua.LState, index int) string {
 	return text
 }
 
+// spaceCharacters are those of the C locale.
+const spaceCharacters = " \t\n\v\f\r"
+
 // parseNumber accepts what strtod does.
 func parseNumber(text string) (lua.LNumber, bool) {
 	const maxSize = 1024
-	if text = strings.TrimSpace(text); len(text) > maxSize || strings.Contains(text, "_") {
+	if text = strings.Trim(text, spaceCharacters); len(text) > maxSize || strings.Contains(text, "_") {
 		return 0, false
 	}
 	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
@@ -92,11 +95,10 @@ func newStringMetatable(state *lua.LState, methods *lua.LTable) *lua.LTable {
 		"__mul": newArithmetic(func(left, right float64) float64 { return left * right }),
 		"__div": newArithmetic(func(left, right float64) float64 { return left / right }),
 		"__mod": newArithmetic(computeModulo),
-		"__pow": newArithmetic(math.Pow),
+		"__pow": newArithmetic(computePower),
 		"__unm": newArithmetic(func(operand, _ float64) float64 { return -operand }),
 	})
 	metatable.RawSetString("__index", methods)
-	metatable.RawSetString("__metatable", lua.LFalse)
 	return metatable
 }
 

@@ -36,9 +36,9 @@ type Engine struct {
 	// states[n] runs the code within n calls of pcall, and the first protectedDepth+1 are in use.
 	states         []*lua.LState
 	protectedDepth int
-	// globals is _G. variables has the same fields, and raises an error for any other.
-	globals, variables *lua.LTable
-	// readOnlyMarker is the metatable of all shared tables.
+	// globals is _G. Its metatable is strictMarker, which raises an error for a missing field.
+	globals, strictMarker *lua.LTable
+	// readOnlyMarker is the metatable of all other shared tables, except for the environment of functions.
 	readOnlyMarker *lua.LTable
 	jsonNull       *lua.LUserData
 	budget         budget
@@ -54,7 +54,6 @@ type Engine struct {
 func NewEngine() *Engine {
 	state := lua.NewState(lua.Options{SkipOpenLibs: true, CallStackSize: maxCallDepth, RegistrySize: 512, RegistryMaxSize: maxStackSize, RegistryGrowStep: 2048})
 	e := &Engine{states: []*lua.LState{state}, readOnlyMarker: state.NewTable(), jsonNull: state.NewUserData()}
-	e.readOnlyMarker.RawSetString("__metatable", lua.LFalse)
 	e.globals = e.buildBaseLibrary(state)
 	libraries := map[string]*lua.LTable{
 		"_G": e.globals, "string": e.buildStringLibrary(state), "table": e.buildTableLibrary(state), "math": e.buildMathLibrary(state),
@@ -65,16 +64,19 @@ func NewEngine() *Engine {
 		library.Metatable = e.readOnlyMarker
 		e.globals.RawSetString(name, library)
 	}
-	state.SetMetatable(lua.LString(""), newStringMetatable(state, libraries["string"]))
 	state.Env = newLibrary(state, map[string]lua.LGFunction{
-		concatName: e.concatenateValues, assignName: e.assignField, extendName: e.extendList, chargeName: e.chargeValue,
-		moduloName: evaluateModulo,
+		concatName: e.concatenateValues, assignName: e.assignField, extendName: e.extendList, appendName: e.appendList, chargeName: e.chargeValue,
+		moduloName: newOperator("__mod", computeModulo), powerName: newOperator("__pow", computePower),
 	})
-	e.variables = state.NewTable()
-	e.globals.ForEach(e.variables.RawSet)
-	e.variables.Metatable = newLibrary(state, map[string]lua.LGFunction{"__index": raiseUndefined})
-	state.Env.Metatable = newLibrary(state, map[string]lua.LGFunction{"__newindex": raiseReadOnly})
-	state.SetField(state.Env.Metatable, "__index", e.variables)
+	e.strictMarker = newLibrary(state, map[string]lua.LGFunction{"__index": raiseUndefined})
+	stringMetatable, environmentMetatable := newStringMetatable(state, libraries["string"]), newLibrary(state, map[string]lua.LGFunction{"__newindex": raiseReadOnly})
+	environmentMetatable.RawSetString("__index", e.globals)
+	for _, metatable := range []*lua.LTable{e.readOnlyMarker, e.strictMarker, stringMetatable, environmentMetatable} {
+		metatable.RawSetString("__metatable", lua.LFalse)
+		metatable.Metatable = e.readOnlyMarker
+	}
+	e.globals.Metatable, state.Env.Metatable = e.strictMarker, environmentMetatable
+	state.SetMetatable(lua.LString(""), stringMetatable)
 	state.SetContext(&e.budget)
 	return e
 }
@@ -99,11 +101,6 @@ func raiseUndefined(state *lua.LState) int {
 	return 0
 }
 
-func (e *Engine) setGlobal(name string, value lua.LValue) {
-	e.globals.RawSetString(name, value)
-	e.variables.RawSetString(name, value)
-}
-
 // RunScript appends the reply to call, whose script is compiled. If the script has failed, the caller must undo its commands.
 // One that returns an error has not failed.
 func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFailed bool) {
@@ -113,16 +110,16 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	e.random.Seed(rand.Uint64(), 0)
 	state.Push(state.NewFunction(func(state *lua.LState) int {
 		state.Panic = raiseWithoutTraceback
-		e.setGlobal("KEYS", e.newStringList(state, call.Keys))
-		e.setGlobal("ARGV", e.newStringList(state, call.Arguments))
+		e.globals.RawSetString("KEYS", e.newStringList(state, call.Keys))
+		e.globals.RawSetString("ARGV", e.newStringList(state, call.Arguments))
 		state.Push(state.NewFunctionFromProto(call.Script.compiled.Load()))
 		state.Call(0, 1)
 		extended = e.appendResult(state, output, call.Version, state.Get(-1), 0)
 		return 0
 	}))
 	err := state.PCall(0, 0, nil)
-	e.setGlobal("KEYS", lua.LFalse)
-	e.setGlobal("ARGV", lua.LFalse)
+	e.globals.RawSetString("KEYS", lua.LFalse)
+	e.globals.RawSetString("ARGV", lua.LFalse)
 	e.executeCommand = nil
 	// A single slow run on the event loop is more likely a pause of the process.
 	if e.budget.limits != InlineLimits {

@@ -2,12 +2,16 @@ package script
 
 import (
 	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	lua "github.com/yuin/gopher-lua"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
@@ -41,6 +45,7 @@ func TestEndlessScriptsExhaustTheirTime(t *testing.T) {
 		"while true do xpcall(function() while true do end end, function() while true do end end) end",
 		"string.find(('a'):rep(60), ('a*'):rep(30) .. 'b')",
 		"string.gsub(('('):rep(1e6), '%b()', '')",
+		"local unit = 'ab' .. ('c'):rep(18) return string.find(unit:rep(200000), unit:rep(100000) .. 'x')",
 		"string.gsub(('a'):rep(1e5), '(x?)', ('%1'):rep(1e5))",
 		"string.match(('a'):rep(1e6), '[' .. ('b'):rep(1e6) .. ']')",
 		"local t, s = {}, ('a'):rep(1e6) for i = 1, 1e4 do t[i] = s end table.sort(t)",
@@ -115,6 +120,48 @@ func TestScriptsReachNothingOutsideAndLeaveNothingBehind(t *testing.T) {
 	}
 	for _, source := range []string{"getmetatable('').__index = nil", "getmetatable(_G).x = 1", "setmetatable('', {})", "setmetatable(cjson.null, {})"} {
 		requireFailure(t, engine, BackgroundLimits, source, "ERR")
+	}
+}
+
+// collectTables adds value and the tables that it refers to, directly or not.
+func collectTables(value lua.LValue, tables map[*lua.LTable]bool) {
+	if table, isTable := value.(*lua.LTable); isTable && !tables[table] {
+		tables[table] = true
+		collectTables(table.Metatable, tables)
+		table.ForEach(func(_, field lua.LValue) { collectTables(field, tables) })
+	}
+}
+
+func TestNoTableThatOutlastsAScriptIsWritable(t *testing.T) {
+	engine, tables := NewEngine(), map[*lua.LTable]bool{}
+	collectTables(engine.states[0].Env, tables)
+	require.Greater(t, len(tables), 10)
+	for table := range tables {
+		// A defect of the compiler can give a script any of them, and the functions that replace operators.
+		engine.globals.RawSetString("shared", table)
+		engine.globals.RawSetString("environment", engine.states[0].Env)
+		for _, source := range []string{
+			"shared.tonumber = 1", "shared.__index = 1", "rawset(shared, 'x', 1)", "table.insert(shared, 1)", "setmetatable(shared, nil)",
+			"setmetatable({}, {__newindex = shared}).x = 1", "environment['(extend)'](shared, 1, 1)", "environment['(append)'](shared, 0, {1})",
+		} {
+			requireFailure(t, engine, BackgroundLimits, source, "readonly table")
+		}
+	}
+}
+
+func TestPowerIsCorrectlyRounded(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		base, count := math.Exp(4*random.Float64()-2), 1+random.IntN(300)
+		exact := new(big.Float).SetPrec(400).SetInt64(1)
+		for range count {
+			exact.Mul(exact, big.NewFloat(base))
+		}
+		expected, _ := exact.Float64()
+		require.True(t, expected == computePower(base, float64(count)), "%v^%d", base, count)
+		expected, _ = exact.Quo(big.NewFloat(1), exact).Float64()
+		require.True(t, expected == computePower(base, float64(-count)), "%v^-%d", base, count)
+		require.True(t, math.Sqrt(base) == computePower(base, 0.5), "%v^0.5", base)
 	}
 }
 

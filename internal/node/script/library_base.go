@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -13,7 +14,8 @@ func (e *Engine) buildBaseLibrary(state *lua.LState) *lua.LTable {
 	return copyFunctions(state, newLibrary(state, map[string]lua.LGFunction{
 		"pcall": e.callProtected, "xpcall": e.callWithHandler, "rawset": e.setRawField, "setmetatable": e.setMetatable,
 		"tonumber": convertArgumentToNumber, "tostring": convertArgumentToString, "unpack": e.unpackList, "assert": assertValue,
-	}), lua.OpenBase, "_VERSION", "error", "getmetatable", "ipairs", "next", "pairs", "rawequal", "rawget", "select", "type")
+		"error": raiseValue, "select": selectArguments,
+	}), lua.OpenBase, "_VERSION", "getmetatable", "ipairs", "next", "pairs", "rawequal", "rawget", "type")
 }
 
 // runProtected calls the first value of the stack with the others. It leaves true and the results, or false and the error.
@@ -102,7 +104,7 @@ func convertArgumentToNumber(state *lua.LState) int {
 
 // parseUnsigned is strtoul of C: a minus sign negates modulo 2^64, and an overflow gives the maximum.
 func parseUnsigned(text string, base int) (number lua.LNumber, isValid bool) {
-	text, isNegative := strings.CutPrefix(strings.TrimSpace(text), "-")
+	text, isNegative := strings.CutPrefix(strings.Trim(text, spaceCharacters), "-")
 	if !isNegative {
 		text = strings.TrimPrefix(text, "+")
 	}
@@ -125,11 +127,44 @@ func assertValue(state *lua.LState) int {
 	if state.Get(2) != lua.LNil {
 		message = checkString(state, 2)
 	}
-	if position := state.Where(1); strings.HasPrefix(position, chunkName) {
-		message = position + " " + message
-	}
-	state.Error(lua.LString(message), 0)
+	state.Error(lua.LString(addPosition(state, 1, message)), 0)
 	return 0
+}
+
+// addPosition prefixes message with the line of the function at level of the call stack, if that is one of the script.
+func addPosition(state *lua.LState, level int, message string) string {
+	if frame, found := state.GetStack(level); found {
+		if _, err := state.GetInfo("l", frame, lua.LNil); err == nil && frame.CurrentLine > 0 {
+			return fmt.Sprintf("%s:%d: %s", chunkName, frame.CurrentLine, message)
+		}
+	}
+	return message
+}
+
+// raiseValue replaces the library's error, which takes the position from another level of the call stack.
+func raiseValue(state *lua.LState) int {
+	value, level := state.Get(1), checkOptionalInteger(state, 2, 1)
+	if message, isString := convertToString(value); isString && level > 0 {
+		value = lua.LString(addPosition(state, level, message))
+	}
+	state.Error(value, 0)
+	return 0
+}
+
+// selectArguments replaces the library's select, which refuses an index that is a string, such as ARGV[1].
+func selectArguments(state *lua.LState) int {
+	top := state.GetTop()
+	if text, isString := state.Get(1).(lua.LString); isString && strings.HasPrefix(string(text), "#") {
+		return pushValue(state, lua.LNumber(top-1))
+	}
+	index := checkInteger(state, 1)
+	if index < 0 {
+		index += top
+	}
+	if index < 1 {
+		state.ArgError(1, "index out of range")
+	}
+	return max(top-index, 0)
 }
 
 func convertArgumentToString(state *lua.LState) int {

@@ -10,16 +10,26 @@ import (
 )
 
 func (e *Engine) buildMathLibrary(state *lua.LState) *lua.LTable {
-	library := newLibrary(state, map[string]lua.LGFunction{"random": e.drawRandom, "randomseed": e.seedRandom, "log10": computeLog10})
+	library := newLibrary(state, map[string]lua.LGFunction{
+		"random": e.drawRandom, "randomseed": e.seedRandom, "log10": computeLog10, "exp": newMathFunction(computeExp), "log": newMathFunction(computeLog),
+		"pow": func(state *lua.LState) int {
+			return pushValue(state, lua.LNumber(computePower(checkNumber(state, 1), checkNumber(state, 2))))
+		},
+	})
 	library.RawSetString("huge", lua.LNumber(math.Inf(1)))
-	copyFunctions(state, library, lua.OpenMath, "pi", "abs", "acos", "asin", "atan", "atan2", "ceil", "cos", "cosh", "deg", "exp", "floor",
-		"fmod", "frexp", "ldexp", "log", "max", "min", "modf", "pow", "rad", "sin", "sinh", "sqrt", "tan", "tanh")
+	copyFunctions(state, library, lua.OpenMath, "pi", "abs", "acos", "asin", "atan", "atan2", "ceil", "cos", "cosh", "deg", "floor",
+		"fmod", "frexp", "ldexp", "max", "min", "modf", "rad", "sin", "sinh", "sqrt", "tan", "tanh")
 	library.ForEach(func(_, value lua.LValue) {
 		if function, isFunction := value.(*lua.LFunction); isFunction {
 			function.GFunction = convertArguments(function.GFunction)
 		}
 	})
+	library.RawSetString("mod", library.RawGetString("fmod"))
 	return library
+}
+
+func newMathFunction(compute func(float64) float64) lua.LGFunction {
+	return func(state *lua.LState) int { return pushValue(state, lua.LNumber(compute(checkNumber(state, 1)))) }
 }
 
 // computeLog10 is exact for powers of ten, as in C. math.Log10(1e15) is below 15.
@@ -61,11 +71,11 @@ func buildBitLibrary(state *lua.LState) *lua.LTable {
 		"band":    newFoldOperation(func(left, right uint32) uint32 { return left & right }),
 		"bor":     newFoldOperation(func(left, right uint32) uint32 { return left | right }),
 		"bxor":    newFoldOperation(func(left, right uint32) uint32 { return left ^ right }),
-		"lshift":  newFoldOperation(func(value, count uint32) uint32 { return value << (count % 32) }),
-		"rshift":  newFoldOperation(func(value, count uint32) uint32 { return value >> (count % 32) }),
-		"arshift": newFoldOperation(func(value, count uint32) uint32 { return uint32(int32(value) >> (count % 32)) }),
-		"rol":     newFoldOperation(func(value, count uint32) uint32 { return bits.RotateLeft32(value, int(count%32)) }),
-		"ror":     newFoldOperation(func(value, count uint32) uint32 { return bits.RotateLeft32(value, -int(count%32)) }),
+		"lshift":  newShiftOperation(func(value, count uint32) uint32 { return value << (count % 32) }),
+		"rshift":  newShiftOperation(func(value, count uint32) uint32 { return value >> (count % 32) }),
+		"arshift": newShiftOperation(func(value, count uint32) uint32 { return uint32(int32(value) >> (count % 32)) }),
+		"rol":     newShiftOperation(func(value, count uint32) uint32 { return bits.RotateLeft32(value, int(count%32)) }),
+		"ror":     newShiftOperation(func(value, count uint32) uint32 { return bits.RotateLeft32(value, -int(count%32)) }),
 		"tohex":   formatHexadecimal,
 	})
 }
@@ -77,6 +87,12 @@ func checkBits(state *lua.LState, index int) uint32 {
 func newUnaryOperation(operation func(uint32) uint32) lua.LGFunction {
 	return func(state *lua.LState) int {
 		return pushValue(state, lua.LNumber(int32(operation(checkBits(state, 1)))))
+	}
+}
+
+func newShiftOperation(operation func(value, count uint32) uint32) lua.LGFunction {
+	return func(state *lua.LState) int {
+		return pushValue(state, lua.LNumber(int32(operation(checkBits(state, 1), checkBits(state, 2)))))
 	}
 }
 

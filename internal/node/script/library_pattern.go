@@ -44,14 +44,28 @@ func (m *matcher) pushCaptures(minCount int) int {
 	return count
 }
 
+// findSubstring searches for the pattern as plain text. strings.Index can compare all of it at each offset, so each call gets
+// only as many offsets as keep it short.
+func (m *matcher) findSubstring(offset int) bool {
+	const maxComparedSize, minOffsetCount = 1 << 24, 1 << 10
+	offsetCount := max(maxComparedSize/(len(m.pattern)+1), minOffsetCount)
+	for ; offset+len(m.pattern) <= len(m.subject); offset += offsetCount {
+		if index := strings.Index(m.subject[offset:min(offset+offsetCount+len(m.pattern), len(m.subject))], m.pattern); index >= 0 {
+			m.start, m.end = offset+index, offset+index+len(m.pattern)
+			return true
+		}
+		m.engine.budget.readClock()
+		m.engine.chargeMemory(m.state, 0)
+	}
+	return false
+}
+
 func (e *Engine) findPattern(state *lua.LState) int {
 	m := e.newMatcher(state)
 	if offset := m.checkOffset(); state.ToBool(4) || !strings.ContainsAny(m.pattern, "^$*+?.([%-") {
-		index := strings.Index(m.subject[offset:], m.pattern)
-		if index < 0 {
+		if !m.findSubstring(offset) {
 			return pushValue(state, lua.LNil)
 		}
-		m.start, m.end = offset+index, offset+index+len(m.pattern)
 	} else if !m.findMatch(offset, m.removeAnchor()) {
 		return pushValue(state, lua.LNil)
 	}

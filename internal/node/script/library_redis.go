@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -57,18 +58,21 @@ func (e *Engine) tryCommand(state *lua.LState) int {
 	return pushValue(state, e.convertReply(state, reply))
 }
 
-// appendNumberArgument keeps all digits, unlike tostring.
+// appendNumberArgument keeps all digits, unlike tostring, and uses an exponent where Valkey does.
 func appendNumberArgument(buffer []byte, number float64) []byte {
-	switch magnitude := math.Abs(number); {
+	switch {
 	case math.IsInf(number, 0) || math.IsNaN(number):
 		return append(buffer, formatNumber(lua.LNumber(number))...)
-	case magnitude < 1<<62 && number == math.Trunc(number):
+	case math.Abs(number) <= 1<<62 && number == math.Trunc(number):
 		return strconv.AppendInt(buffer, int64(number), 10)
-	case magnitude < 1<<62 && magnitude >= 1e-6:
-		return strconv.AppendFloat(buffer, number, 'f', -1, 64)
-	default:
-		return strconv.AppendFloat(buffer, number, 'e', -1, 64)
 	}
+	mantissa, exponentText, _ := strings.Cut(strconv.FormatFloat(number, 'e', -1, 64), "e")
+	exponent, _ := strconv.Atoi(exponentText)
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	if lastDigitExponent := exponent - len(fraction); lastDigitExponent > -7 && lastDigitExponent < 8 || exponent > -4 && exponent < 4 {
+		return strconv.AppendFloat(buffer, number, 'f', -1, 64)
+	}
+	return fmt.Appendf(buffer, "%se%+d", mantissa, exponent)
 }
 
 func (e *Engine) computeDigest(state *lua.LState) int {

@@ -39,9 +39,21 @@ func (e *Engine) chargeValue(state *lua.LState) int {
 func (e *Engine) extendList(state *lua.LState) int {
 	const firstArgument = 3
 	table, firstIndex := state.CheckTable(1), state.CheckInt(2)
+	e.checkWritable(state, table)
 	e.chargeMemory(state, state.GetTop()*elementSize)
 	for offset := 0; firstArgument+offset <= state.GetTop(); offset++ {
 		table.RawSetInt(firstIndex+offset, state.Get(firstArgument+offset))
+	}
+	return pushValue(state, table)
+}
+
+// appendList takes a new table, an index and a list, stores the elements of the list behind that index, and returns the table.
+func (e *Engine) appendList(state *lua.LState) int {
+	table, lastIndex, source := state.CheckTable(1), state.CheckInt(2), state.CheckTable(3)
+	e.checkWritable(state, table)
+	e.chargeMemory(state, 2*source.MaxN()*elementSize)
+	for index := range source.MaxN() {
+		table.RawSetInt(lastIndex+index+1, source.RawGetInt(index+1))
 	}
 	return pushValue(state, table)
 }
@@ -73,9 +85,9 @@ func (e *Engine) prepareAssignment(state *lua.LState, table *lua.LTable, key lua
 	}
 }
 
-// checkWritable protects the libraries, which all scripts share.
+// checkWritable protects every table that outlasts a script, also those that only a defect of the compiler could reveal.
 func (e *Engine) checkWritable(state *lua.LState, table *lua.LTable) {
-	if table.Metatable == e.readOnlyMarker {
+	if table.Metatable == e.readOnlyMarker || table.Metatable == e.strictMarker || table == e.states[0].Env {
 		raiseReadOnly(state)
 	}
 }
@@ -118,12 +130,15 @@ func (e *Engine) concatenateValues(state *lua.LState) int {
 	return 1
 }
 
-func evaluateModulo(state *lua.LState) int {
-	if lua.LVCanConvToString(state.Get(1)) && lua.LVCanConvToString(state.Get(2)) {
-		return pushValue(state, lua.LNumber(computeModulo(checkOperand(state, 1), checkOperand(state, 2))))
+func newOperator(metamethod string, compute func(left, right float64) float64) lua.LGFunction {
+	evaluate := newArithmetic(compute)
+	return func(state *lua.LState) int {
+		if lua.LVCanConvToString(state.Get(1)) && lua.LVCanConvToString(state.Get(2)) {
+			return evaluate(state)
+		}
+		callOperatorHandler(state, metamethod, "perform arithmetic on")
+		return 1
 	}
-	callOperatorHandler(state, "__mod", "perform arithmetic on")
-	return 1
 }
 
 // callOperatorHandler replaces the last two values of the stack by the result of their metamethod.

@@ -15,16 +15,26 @@ const (
 	concatName = "(concat)"
 	assignName = "(assign)"
 	extendName = "(extend)"
+	appendName = "(append)"
 	chargeName = "(charge)"
 )
 
-// moduloName replaces the operator "%", for which the library uses fmod: its 1 % 0.1 is nearly 0.1, and that of Lua is 0.
-const moduloName = "(modulo)"
+// The library computes "%" by fmod, so its 1 % 0.1 is nearly 0.1, and that of Lua is 0. Its "^" is inexact.
+const (
+	moduloName = "(modulo)"
+	powerName  = "(power)"
+)
+
+var operatorNames = map[string]string{"%": moduloName, "^": powerName}
+
+// maxConstructorLength elements are what the library compiles correctly. It stores later ones at wrong indexes.
+var maxConstructorLength = 511 * lua.FieldsPerFlush
 
 // maxSyntaxDepth bounds the stack and the time of the compiler.
 const maxSyntaxDepth = 400
 
-type rewriter struct{ depth int }
+// rewriter counts the functions that it has rewritten in functionCount.
+type rewriter struct{ depth, functionCount int }
 
 func (r *rewriter) enterNode(node ast.PositionHolder) (leave func()) {
 	if r.depth++; r.depth > maxSyntaxDepth {
@@ -71,6 +81,11 @@ func (r *rewriter) rewriteBlock(statements []ast.Stmt) (rewritten []ast.Stmt) {
 
 func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 	defer r.enterNode(statement)()
+	previousFunctionCount, isLoop := r.functionCount, false
+	switch statement.(type) {
+	case *ast.WhileStmt, *ast.RepeatStmt, *ast.NumberForStmt, *ast.GenericForStmt:
+		isLoop = true
+	}
 	switch node := statement.(type) {
 	case *ast.AssignStmt:
 		r.rewriteList(node.Lhs)
@@ -81,8 +96,7 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 	case *ast.LocalAssignStmt:
 		// The parser sets the last line only for "local function", whose name is visible in its body.
 		if node.LastLine() != 0 {
-			function := node.Exprs[0].(*ast.FunctionExpr)
-			function.Stmts = r.rewriteBlock(function.Stmts)
+			r.rewriteFunction(node.Exprs[0].(*ast.FunctionExpr))
 			return []ast.Stmt{node, newCallStatement(chargeName, node, newName(node.Names[0], node))}
 		}
 		r.rewriteList(node.Exprs)
@@ -113,7 +127,29 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 	case *ast.ReturnStmt:
 		r.rewriteList(node.Exprs)
 	}
+	if isLoop && r.functionCount > previousFunctionCount {
+		statement = closeUpvaluesAfter(statement)
+	}
 	return []ast.Stmt{statement}
+}
+
+func (r *rewriter) rewriteFunction(node *ast.FunctionExpr) {
+	node.Stmts, r.functionCount = r.rewriteBlock(node.Stmts), r.functionCount+1
+}
+
+// closeUpvaluesAfter returns "do local v; if false then return function() return v end end; loop end". The library's break can leave a
+// closure attached to a register that later code reuses. The end of a block with a captured variable detaches all higher registers.
+func closeUpvaluesAfter(loop ast.Stmt) ast.Stmt {
+	const name = "(captured)"
+	newReturn := func(value ast.Expr) []ast.Stmt {
+		return []ast.Stmt{copyPosition(&ast.ReturnStmt{Exprs: []ast.Expr{value}}, loop)}
+	}
+	closure := copyPosition(&ast.FunctionExpr{ParList: &ast.ParList{}, Stmts: newReturn(newName(name, loop))}, loop)
+	return copyPosition(&ast.DoBlockStmt{Stmts: []ast.Stmt{
+		copyPosition(&ast.LocalAssignStmt{Names: []string{name}}, loop),
+		copyPosition(&ast.IfStmt{Condition: copyPosition(&ast.FalseExpr{}, loop), Then: newReturn(closure)}, loop),
+		loop,
+	}}, loop)
 }
 
 // newLoopStart returns a statement without effect. The library miscompiles a loop whose first instruction is a jump.
@@ -205,7 +241,7 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	case *ast.TableExpr:
 		return r.rewriteConstructor(node)
 	case *ast.FunctionExpr:
-		node.Stmts = r.rewriteBlock(node.Stmts)
+		r.rewriteFunction(node)
 		return newCall(chargeName, node, node)
 	case *ast.NumberExpr:
 		if number, isValid := parseNumber(node.Value); isValid { // The library would read 010 as 8.
@@ -221,8 +257,8 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	case *ast.RelationalOpExpr:
 		r.rewriteExpressions(&node.Lhs, &node.Rhs)
 	case *ast.ArithmeticOpExpr:
-		if r.rewriteExpressions(&node.Lhs, &node.Rhs); node.Operator == "%" {
-			return newCall(moduloName, node, node.Lhs, node.Rhs)
+		if r.rewriteExpressions(&node.Lhs, &node.Rhs); operatorNames[node.Operator] != "" {
+			return newCall(operatorNames[node.Operator], node, node.Lhs, node.Rhs)
 		}
 	case *ast.UnaryMinusOpExpr:
 		r.rewriteExpressions(&node.Expr)
@@ -260,8 +296,15 @@ func (r *rewriter) rewriteConstructor(node *ast.TableExpr) ast.Expr {
 	if last != node.Fields[len(node.Fields)-1] {
 		limitToOneValue(last.Value)
 	}
-	node.Fields = slices.Concat(keyed, listed[:len(listed)-1])
-	limitToOneValue(listed[len(listed)-2].Value)
+	length := 0
+	for fields := range slices.Chunk(listed[:len(listed)-1], maxConstructorLength) {
+		if limitToOneValue(fields[len(fields)-1].Value); length == 0 {
+			node.Fields = slices.Concat(keyed, fields)
+		} else {
+			charged = newCall(appendName, node, charged, newNumber(length, node), copyPosition(&ast.TableExpr{Fields: fields}, node))
+		}
+		length += len(fields)
+	}
 	arguments := []ast.Expr{charged, newNumber(len(listed), node), last.Value}
 	return copyPosition(&ast.FuncCallExpr{Func: newName(extendName, node), Args: arguments, AdjustRet: true}, node)
 }
