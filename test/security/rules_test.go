@@ -155,6 +155,7 @@ func TestRulesCoverAllKeysOfAPayment(t *testing.T) {
 	}
 	admin.runScript("GET {7}account => 970\nGET {7}card => 970")
 	c.waitForAuditRecord("refusals", `(?s)(user=cards address=\S+ request=void .*){6}`)
+	c.waitForAuditRecord("refusals", `(?s)(user=cards address=\S+ request=holds .*){4}`)
 
 	ctx := testcluster.NewContext(t)
 	store, err := client.Dial(ctx, client.Options{

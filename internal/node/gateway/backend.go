@@ -44,9 +44,11 @@ type backend struct {
 	scheduled     fifo.Queue[*session]
 	awaitingTable map[*session]struct{}
 	slotQueues    map[uint64]*slotQueue // by session.getQueueKey
-	freeRequests  freeList[request]
-	freeQueues    freeList[slotQueue]
-	counters      counters
+	// watchedSessions have input that is paused, waiting or ended.
+	watchedSessions map[*session]struct{}
+	freeRequests    freeList[request]
+	freeQueues      freeList[slotQueue]
+	counters        counters
 	// sumCounters includes those of the other workers.
 	sumCounters func() counters
 	// wrapHost lets a simulation replace the clock and the sockets of the routers.
@@ -57,7 +59,7 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 	b := &backend{
 		options: options, loop: loop, bootID: bootID, clock: clock.NewSuspendClock(clock.System{}.ReadBoot),
 		wrapHost:      func(s *shardRoute) routing.Host[*request] { return s },
-		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{},
+		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{}, watchedSessions: map[*session]struct{}{},
 	}
 	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
 	b.writes.reads = b.local
@@ -96,24 +98,27 @@ func (b *backend) runSessions() {
 // routeRequest gives r to the queue of local reads, or to the router of its shard.
 func (b *backend) routeRequest(r *request) {
 	if !r.hasStarted {
-		delay := max(r.session.progressTime-r.startTime, 0)
-		if r.class.IsWrite() { // Its attempts must end within MaxRetryTimeout of its arrival, or a request ID could expire.
-			delay = min(delay, MaxRetryTimeout-b.options.RetryTimeout)
-		}
-		r.hasStarted, r.startTime = true, r.startTime+delay
+		b.startTimeout(r)
 	}
 	if !b.readLocally(r) {
 		b.submitRequest(r)
 	}
 }
 
-func (b *backend) submitRequest(r *request) {
-	index := 0
+// findShardIndex returns 0 unless isListed.
+func (b *backend) findShardIndex(r *request) (index int, isListed bool) {
 	if r.slot < slot.Count {
-		index = b.table.FindShardBySlot(r.slot)
-	} else if found, isListed := b.table.FindShardByNumber(r.slot - slot.Count); isListed {
-		index = found
-	} else {
+		return b.table.FindShardBySlot(r.slot), true
+	}
+	if index, isListed = b.table.FindShardByNumber(r.slot - slot.Count); !isListed {
+		index = 0
+	}
+	return index, isListed
+}
+
+func (b *backend) submitRequest(r *request) {
+	index, isListed := b.findShardIndex(r)
+	if !isListed {
 		r.cancelCause = routing.ErrSlotMoved
 	}
 	routed := routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain, Slot: uint16(min(r.slot, routing.WholeShard))}
@@ -144,6 +149,7 @@ func (b *backend) checkTimeouts() {
 	b.repeatFanOuts()
 	b.verifyLocalTables()
 	b.scheduleAwaitingSessions()
+	b.checkWatchedSessions()
 }
 
 func (b *backend) scheduleAwaitingSessions() {

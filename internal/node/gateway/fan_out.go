@@ -44,7 +44,7 @@ func (f *fanOut) startParts() {
 	for _, part := range parts {
 		r := s.newRequest(part.slot, whole.version)
 		r.data, r.class, r.isScript, r.requiresQuorum, r.fanOut = resp.AppendCommand(r.data, part.arguments...), whole.class, whole.isScript, whole.requiresQuorum, f
-		if r.startTime, r.weight = whole.startTime, max(len(r.data), minReadWeight); r.class == routing.Scan {
+		if r.user, r.startTime, r.weight = whole.user, whole.startTime, max(len(r.data), minReadWeight); r.class == routing.Scan {
 			r.weight = scanWeight
 		}
 		f.parts = append(f.parts, r)

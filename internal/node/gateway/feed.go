@@ -10,7 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// announceUser precedes each write. The users of a gateway are either all empty or all named.
+// announceUser precedes each request that the node may attribute to a user. The users of a gateway are either all empty or all named.
 func (c *nodeConnection) announceUser(user string) {
 	if user != c.user && !c.isOutdated {
 		c.user = user

@@ -32,7 +32,7 @@ type nodeConnection struct {
 	isClosed       bool
 	// isOutdated is true for a node of 0.3.0, which can execute a write although the uncertain one before it was dropped.
 	isOutdated bool
-	// user is the one that the feed attributes the next write to.
+	// user is the one that the feed and the audit log attribute the next request to.
 	user string
 }
 
@@ -114,7 +114,7 @@ func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
 				c.failHandshake(err)
 			}
 		} else if routed, hasResult := c.route.HandleReply(&reply); hasResult {
-			routed.Payload.isUncertain = routed.IsUncertain
+			routed.Payload.recordUncertainty(routed.IsUncertain)
 			routed.Payload.handleReply(c, input[consumed:][:size])
 		}
 		consumed += size
@@ -173,7 +173,9 @@ func (c *nodeConnection) SendRequest(routed *routedRequest) {
 	r := routed.Payload
 	if routed.Class.IsWrite() {
 		r.queue.beginAttempt(r, c)
-		c.announceUser(r.session.client.GetUser())
+	}
+	if routed.Class.IsWrite() || r.hasRules || c.user != "" {
+		c.announceUser(r.user)
 	}
 	c.socket.Output = append(c.socket.Output, r.data...)
 	c.socket.MarkDirty()

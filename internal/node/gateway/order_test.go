@@ -21,14 +21,23 @@ type simulatedClient struct {
 	session          *session
 	operationIndexes []int
 	replies          []byte
+	user             string
+	// inputOffset and waitingOffset are the results of GetInputOffset and MeasureWaitingInput.
+	inputOffset, waitingOffset int64
+	areConnectionsScarce       bool
 }
 
 func (c *simulatedClient) IsOutputFull() bool {
 	return c.session.socket.CountUnsent() >= c.GetUnsentLimit()
 }
-func (*simulatedClient) GetUser() string     { return "" }
-func (*simulatedClient) GetUnsentLimit() int { return 2 * minReadWeight }
-func (*simulatedClient) FinishCallback()     {}
+func (c *simulatedClient) GetUser() string            { return c.user }
+func (c *simulatedClient) GetInputOffset() int64      { return c.inputOffset }
+func (c *simulatedClient) MeasureWaitingInput() int64 { return c.waitingOffset }
+func (c *simulatedClient) IsInputStopped() bool       { return c.waitingOffset > 0 }
+func (c *simulatedClient) AreConnectionsScarce() bool { return c.areConnectionsScarce }
+func (c *simulatedClient) CloseOrphan()               { c.session.Close() }
+func (*simulatedClient) GetUnsentLimit() int          { return 2 * minReadWeight }
+func (*simulatedClient) FinishCallback()              {}
 
 // simulation runs the real sessions and routers against a simulatedShard.
 type simulation struct {
@@ -55,11 +64,14 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 
 func (s *simulation) sendPipeline(c *simulatedClient) {
 	classes := [][]routing.Class{{routing.Read}, {routing.DeduplicatedWrite}, {routing.Read, routing.DeduplicatedWrite, routing.PlainWrite}}[s.random.IntN(3)]
+	c.inputOffset++
 	c.session.expectedReplySize = s.random.IntN(5) / 4 * 2 * bulkSize
 	c.session.SetLeaseReads(s.random.IntN(8) > 0)
 	for range 1 + s.random.IntN(6) {
 		op := &operation{slot: s.random.IntN(2), class: classes[s.random.IntN(len(classes))], paddingSize: s.random.IntN(4) / 3 * minReadWeight}
+		op.isReadOnlyScript = op.class == routing.DeduplicatedWrite && s.writeLink == nil && s.random.IntN(4) == 0
 		r := c.session.newRequest(op.slot, resp.Version3)
+		r.isReadOnlyScript = op.isReadOnlyScript
 		r.class, r.data = op.class, strconv.AppendInt(r.data, int64(len(s.operations)), 10)
 		c.operationIndexes, s.operations = append(c.operationIndexes, len(s.operations)), append(s.operations, op)
 		c.session.pushRequest(r)
@@ -115,10 +127,10 @@ func (s *simulation) checkReplies(c *simulatedClient, outcomeCounts map[string]i
 		steps := op.executionSteps
 		if outcome == fmt.Sprint("+", index) {
 			step, _ := strconv.Atoi(words[1])
-			if outcome = "result"; !op.class.IsWrite() {
+			if outcome = "result"; !op.class.IsWrite() || op.isReadOnlyScript {
 				steps = []int{step}
 			}
-		} else if outcome != "-UNCERTAIN" && (outcome != "-TRYAGAIN" || len(steps) > 0) {
+		} else if (outcome != "-UNCERTAIN" || op.isReadOnlyScript) && (outcome != "-TRYAGAIN" || len(steps) > 0) {
 			return fmt.Errorf("operation %d executed at the steps %v, and has the reply %.100q", index, steps, reply)
 		}
 		if outcomeCounts[outcome]++; len(steps) > 1 || len(steps) == 1 && steps[0] < lastSteps[op.slot] {
@@ -164,7 +176,7 @@ func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 		require.Empty(t, s.backend.slotQueues, "seed %d", seed)
 		for _, c := range s.clients {
 			require.NoError(t, s.checkReplies(c, outcomeCounts), "seed %d", seed)
-			require.Zero(t, c.session.GetQueuedSize()+c.session.admittedWeight+c.session.writeCount, "seed %d", seed)
+			require.Zero(t, c.session.GetQueuedSize()+c.session.admittedWeight+c.session.writeCount+c.session.routedWriteCount, "seed %d", seed)
 		}
 		outcomeCounts["repeated"] += int(s.backend.counters.repeatedReads)
 		outcomeCounts["shared"] += int(s.backend.counters.sharedReads)

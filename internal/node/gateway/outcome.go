@@ -50,6 +50,11 @@ func (r *request) isForbidden() bool {
 	return r.cancelCause != nil
 }
 
+// recordUncertainty takes routing.Request.IsUncertain when a router returns r.
+func (r *request) recordUncertainty(isUncertain bool) {
+	r.isUncertain = isUncertain && !r.isReadOnlyScript
+}
+
 // handleFailure takes r back from its router without a reply.
 func (r *request) handleFailure(cause error) {
 	if r.session.isClosed {
@@ -59,9 +64,8 @@ func (r *request) handleFailure(cause error) {
 	if r.queue.leaveRouter(r, isFinished); !isFinished {
 		return
 	}
-	if r.class.IsWrite() && !r.isUncertain && !errors.Is(r.cancelCause, errFollowsRefusal) {
-		r.queue.refuseWritesBehind(r)
-	}
+	r.session.backend.recordTimeout(r)
+	r.session.refuseWritesBehind(r)
 	r.session.answerWithFailure(r, cmp.Or(r.cancelCause, cause))
 }
 
@@ -75,6 +79,8 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 	s.recordReply(len(encoding))
 	isAccepted := true
 	switch {
+	case r.isReadOnlyScript:
+		isAccepted = r == q.head
 	case r.class.IsWrite():
 	case len(encoding) > minReadWeight && !r.isPostponed && r.fanOut == nil && !s.hasReplySpace():
 		isAccepted, r.isPostponed = false, true

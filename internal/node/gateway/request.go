@@ -31,6 +31,11 @@ type request struct {
 	class       routing.Class
 	version     resp.Version
 	filterReply func(output, reply []byte) []byte
+	// user is that of the connection when the request was parsed, and inputOffset its server.Client.GetInputOffset.
+	user        string
+	inputOffset int64
+	// valueCount is server.DataRequest.CountReturnedValues for a write.
+	valueCount int
 	// merger is nil unless the request is a part of one that spans slots.
 	merger *merger
 	// fanOut is set for an unanswered request without keys, and for its parts.
@@ -38,12 +43,14 @@ type request struct {
 
 	// startTime begins the retry timeout. It is the arrival time until hasStarted is set.
 	startTime time.Duration
+	// routeTime is when hasStarted was set.
+	routeTime time.Duration
 	// weight is the request's share of session.admittedWeight.
 	weight int
 
 	requiresQuorum, hasStarted, isAnswered bool
-	// isScript is server.DataRequest.IsScript.
-	isScript bool
+	// These are the results of the methods of server.DataRequest.
+	isScript, isReadOnlyScript, hasRules bool
 	// isSequenceable is true for a write that a write channel may carry.
 	isSequenceable bool
 	// isUncertain is routing.Request.IsUncertain when a router last returned the request.

@@ -20,6 +20,9 @@ const (
 	windowSize     = 1 << 20
 	minReadWeight  = 4 << 10
 	minWriteWeight = 256
+	// valueWeight is that of each stored value that a write can return. The reply to a write cannot be fetched again,
+	// so the window must bound it whatever the earlier replies were: to 32 values.
+	valueWeight = windowSize / 32
 	// initialReplySize is assumed until a session has had a reply.
 	initialReplySize = windowSize / 2
 )
@@ -45,12 +48,16 @@ type session struct {
 
 	// These describe the admitted requests that are not answered.
 	admittedWeight, writeCount, keylessCount int
+	// routedWriteCount of those writes are in a router.
+	routedWriteCount int
 	// expectedReplySize is the size of the largest recent reply.
 	expectedReplySize int
 	// progressTime is the earliest time from which the retry timeout of a request counts.
 	progressTime time.Duration
 	// changedSlots may have a request that can start.
 	changedSlots []int
+	refusals     refusalSet
+	arrivals     arrivalLog
 
 	// isOrphaned is explained at maxOrphanAge.
 	isOrphaned bool
@@ -67,7 +74,8 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 	if r.data = resp.AppendCommand(r.data, source.Arguments...); len(r.data) > resp.MaxRequestSize {
 		return fmt.Errorf("%w: request has %d bytes, the maximum request size is %d", resp.ErrLimit, len(r.data), resp.MaxRequestSize)
 	}
-	if r.filterReply, r.isScript = source.FilterReply, source.IsScript(); source.IsDeduplicated() {
+	r.filterReply, r.valueCount = source.GetGatewayFilter(), source.CountReturnedValues()
+	if r.isScript, r.isReadOnlyScript, r.hasRules = source.IsScript(), source.IsReadOnlyScript(), source.HasRules(); source.IsDeduplicated() {
 		r.class, r.isSequenceable = routing.DeduplicatedWrite, readlink.IsWriteCommand(source.Arguments[0])
 	} else if source.IsWrite() {
 		r.class = routing.PlainWrite
@@ -81,7 +89,9 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 // newRequest returns a read without a command.
 func (s *session) newRequest(keySlot int, version resp.Version) *request {
 	r := s.backend.freeRequests.takeValue()
-	r.session, r.slot, r.version, r.requiresQuorum, r.startTime = s, keySlot, version, s.requiresQuorum, s.backend.coarseTime
+	r.session, r.slot, r.version, r.requiresQuorum = s, keySlot, version, s.requiresQuorum
+	r.user, r.inputOffset = s.client.GetUser(), s.client.GetInputOffset()
+	r.startTime = s.arrivals.findTime(r.inputOffset, s.backend.coarseTime)
 	return r
 }
 
@@ -164,16 +174,20 @@ func (s *session) admitRequests() {
 	for r := s.nextAdmitted; r != nil; r = s.nextAdmitted {
 		switch {
 		case r.isAnswered:
+		case s.refusals.precedesRequest(r):
+			s.answerWithFailure(r, errFollowsRefusal)
 		case s.backend.table == nil:
 			if s.backend.coarseTime-r.startTime < s.backend.options.RetryTimeout {
 				s.backend.awaitingTable[s] = struct{}{}
 				return
 			}
+			r.fanOut = nil
+			s.refuseWritesBehind(r)
 			s.answerWithFailure(r, errNoSlotMap)
 		case s.mayAdmit(r):
 			r.weight = max(s.expectedReplySize, minReadWeight)
 			if r.class.IsWrite() {
-				r.weight = max(s.expectedReplySize, minWriteWeight)
+				r.weight = max(s.expectedReplySize, minWriteWeight, r.valueCount*valueWeight)
 			}
 			s.countAdmitted(r, 1)
 			if r.fanOut != nil {
@@ -266,6 +280,7 @@ func (s *session) Close() {
 		next := r.next
 		*r, r = request{session: s}, next
 	}
+	delete(s.backend.watchedSessions, s)
 	*s = session{backend: s.backend, client: s.client, socket: s.socket, isClosed: true}
 }
 
@@ -276,7 +291,7 @@ func (s *session) ResetLeaseReads()              { s.requiresQuorum = false }
 func (s *session) RestartTimeout()               { s.progressTime = s.backend.coarseTime }
 func (s *session) IsEmpty() bool                 { return s.head == nil }
 func (s *session) IsClosed() bool                { return s.isClosed }
-func (s *session) HasWritesInFlight() bool       { return s.writeCount > 0 }
+func (s *session) HasWritesInFlight() bool       { return s.routedWriteCount > 0 }
 func (s *session) CountRequests() int            { return s.requestCount }
 func (s *session) GetQueuedSize() int            { return s.dataSize + s.replySize }
 

@@ -19,6 +19,8 @@ type shardRoute struct {
 	router  *router
 	// requiresQuorum is true for the router of the reads after CLIENT LEASE OFF.
 	requiresQuorum bool
+	// timeoutTime is when a request last failed after a long wait for the shard. Only the main route has it.
+	timeoutTime time.Duration
 }
 
 // shardRoutes holds the routers of one shard. None opens a connection before it has a request.
@@ -73,7 +75,7 @@ func (*shardRoute) FailRequest(routed routedRequest, cause error) {
 	if _, isRefusal := errors.AsType[*routing.RefusalError](cause); isRefusal && routed.IsUncertain {
 		cause = errUnconfirmed
 	}
-	if r.isUncertain = routed.IsUncertain; routed.IsUncertain && routed.Class == routing.PlainWrite {
+	if r.recordUncertainty(routed.IsUncertain); routed.IsUncertain && routed.Class == routing.PlainWrite {
 		r.cancelCause = cause
 	}
 	r.handleFailure(cause)

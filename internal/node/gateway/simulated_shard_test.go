@@ -35,6 +35,8 @@ type simulatedShard struct {
 type operation struct {
 	slot  int
 	class routing.Class
+	// isReadOnlyScript marks a DeduplicatedWrite that executes as a read.
+	isReadOnlyScript bool
 	// executionSteps holds the steps at which a write took effect.
 	executionSteps []int
 	paddingSize    int
@@ -149,6 +151,12 @@ func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string,
 	}
 	if socket.refusesWrites = isFailing(); socket.refusesWrites {
 		return "-UNCERTAIN"
+	}
+	if op.isReadOnlyScript {
+		if isFailing() {
+			return "-UNCERTAIN"
+		}
+		return s.executeRead(command)
 	}
 	if op.class == routing.PlainWrite || len(op.executionSteps) == 0 {
 		op.executionSteps = append(op.executionSteps, s.lastStep)

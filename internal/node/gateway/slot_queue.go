@@ -1,18 +1,13 @@
 package gateway
 
-import (
-	"errors"
-
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
-)
-
-var errFollowsRefusal = errors.New("an earlier write of this connection to the same slot was refused")
+import "github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 
 // slotQueue makes the unanswered requests of one session to one slot execute in their order, although a router
-// keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, or of writes, is in a router:
+// keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, of read-only scripts or of writes is in a router:
 //
 //   - A write is sent alone, or directly behind its predecessor on one connection or write channel, whose order the shard keeps.
 //   - A read's reply counts if it follows that of its predecessor from one readSource. Otherwise it is read again.
+//   - A read-only script is sent as a write, but nothing remembers its reply. That counts if its predecessor is answered.
 type slotQueue struct {
 	// nextStarted is the first request that has not been given to a router.
 	head, tail, nextStarted *request
@@ -67,7 +62,7 @@ func (q *slotQueue) startRequests() {
 	}
 	for r := q.nextStarted; r != nil && !q.isInterrupted && q.mayStart(r); r = q.nextStarted {
 		q.nextStarted = r.nextInSlot
-		q.routedCount++
+		q.countRouted(r, 1)
 		if r == q.head {
 			q.lastSent, q.connection, q.source, q.isBulk = nil, nil, nil, r.session.isBulk(r.class)
 			q.hasScripts = r.isScript
@@ -80,7 +75,7 @@ func (q *slotQueue) mayStart(r *request) bool {
 	if s := r.session; r.isPostponed {
 		return r == s.head && !s.client.IsOutputFull()
 	}
-	return r.class.IsWrite() == q.head.class.IsWrite() && (!r.isScript || r == q.head || q.hasScripts)
+	return r.class.IsWrite() == q.head.class.IsWrite() && r.isReadOnlyScript == q.head.isReadOnlyScript && (!r.isScript || r == q.head || q.hasScripts)
 }
 
 // maySend reports whether the write r keeps its order on the active connection of its shard. A connection
@@ -111,18 +106,16 @@ func (q *slotQueue) acceptRead(r *request, source readSource) bool {
 	return true
 }
 
-// refuseWritesBehind lets a client resend the refused write r and its successors in their order.
-func (*slotQueue) refuseWritesBehind(r *request) {
-	for later := r.nextInSlot; later != nil && later.cancelCause == nil; later = later.nextInSlot {
-		if later.class.IsWrite() {
-			later.cancelCause = errFollowsRefusal
-		}
+// countRouted adds r to the totals if sign is 1, and removes it if sign is -1.
+func (q *slotQueue) countRouted(r *request, sign int) {
+	if q.routedCount += sign; r.class.IsWrite() {
+		r.session.routedWriteCount += sign
 	}
 }
 
 // leaveRouter records that a router no longer holds r. Unless isFinished, r starts again after the others have left.
 func (q *slotQueue) leaveRouter(r *request, isFinished bool) {
-	q.routedCount--
+	q.countRouted(r, -1)
 	q.isInterrupted = q.isInterrupted || !isFinished
 	if s := r.session; q.routedCount == 0 && (q.isInterrupted || q.nextStarted != nil) {
 		s.changedSlots = append(s.changedSlots, r.slot)

@@ -28,9 +28,6 @@ type part struct {
 
 // queueSpanningRead handles a request that has no keys, or a read of several slots.
 func (s *session) queueSpanningRead(source *server.DataRequest) error {
-	if len(source.Keys) == 0 && s.backend.table == nil {
-		return server.NewCodedError("TRYAGAIN " + errNoSlotMap.Error())
-	}
 	if source.MergeReplies != nil {
 		s.queueForAllShards(source)
 		return nil

@@ -30,8 +30,11 @@ func (h *writeLinkHost) BeginWrite(channel *writeChannel, routed *routedRequest)
 	if len(r.data) > readlink.MaxWriteSize || !r.isSequenceable || !r.queue.maySendOn(r, channel) || r.isForbidden() {
 		return nil, ""
 	}
+	if h.local != nil && r.user != r.session.client.GetUser() { // The service takes the user from the connection.
+		return nil, ""
+	}
 	if r.queue.beginChannelAttempt(r, channel); h.local == nil {
-		return r.data, r.session.client.GetUser()
+		return r.data, r.user
 	}
 	h.local.client = r.session.client
 	return r.data, ""

@@ -8,6 +8,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
 )
 
 // maxMessageSize keeps a status or an error within the line limit of every reply parser.
@@ -21,7 +22,12 @@ func appendScriptError(output []byte, message string) []byte {
 	if slices.ContainsFunc(reservedCodes, func(code string) bool { return strings.HasPrefix(strings.TrimPrefix(message, "ERR "), code) }) {
 		message = "ERR script error: " + message
 	}
-	return resp.AppendError(output, truncateMessage(message))
+	extended := resp.AppendError(output, truncateMessage(message))
+	// The encoding replaces line ends, so only the frame shows what a receiver sees.
+	if frame, _, _ := resp.ParseReply(extended[len(output):]); unordered.IsMarker(&frame) {
+		return appendScriptError(output, "ERR script error: "+message)
+	}
+	return extended
 }
 
 func truncateMessage(message string) string { return message[:min(len(message), maxMessageSize)] }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
@@ -32,6 +34,15 @@ type Client interface {
 	GetUnsentLimit() int
 	// GetUser returns the name of the authenticated user, or "" if the server is not secured.
 	GetUser() string
+	// GetInputOffset and MeasureWaitingInput are those of eventloop.Conn.
+	GetInputOffset() int64
+	MeasureWaitingInput() (endOffset int64)
+	// IsInputStopped reports whether the input is paused or has ended.
+	IsInputStopped() bool
+	// AreConnectionsScarce reports whether half of the connection limit is in use.
+	AreConnectionsScarce() bool
+	// CloseOrphan closes the session and the connection, whose client has closed.
+	CloseOrphan()
 	// FinishCallback ends an event outside the server, which may have added output. Unless the session
 	// is empty, the next Server.Process calls Session.RunQueue. It may close the session.
 	FinishCallback()
@@ -66,6 +77,24 @@ type Session interface {
 	IsClosed() bool
 }
 
+// GatewaySession is the Session of a gateway, whose requests can wait for long.
+type GatewaySession interface {
+	Session
+	// WatchInput follows a pause or the end of the connection's input.
+	WatchInput()
+	// ExportState and ImportState continue an empty session on another event loop, or in another process.
+	ExportState() SessionState
+	ImportState(state SessionState)
+}
+
+// SessionState is what a GatewaySession knows of the input that its connection has not parsed.
+type SessionState struct {
+	// InputAge is the time for which the oldest of that input may have waited.
+	InputAge time.Duration
+	// IsOrphaned is true if the client has closed while a request waited.
+	IsOrphaned bool
+}
+
 // DataRequest is a valid read or write. It and its slices are valid only during Session.QueueRequest.
 type DataRequest struct {
 	// Arguments begins with the command name.
@@ -90,6 +119,8 @@ type DataRequest struct {
 	program *scriptProgram
 	// answerOnNode, unless nil, returns the reply to a request that needs no replica.
 	answerOnNode func(*NodeServer) []byte
+	// steps is set for EXECBATCH.
+	steps stepReplies
 }
 
 // NoSlot is a value of DataRequest.Slot.
@@ -103,8 +134,14 @@ func (r *DataRequest) IsWrite() bool { return r.write != nil }
 
 // IsDeduplicated reports whether the request is a write that takes effect once, however often it is sent.
 func (r *DataRequest) IsDeduplicated() bool {
-	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0 || r.MergeReplies != nil || r.command.evalName == "eval_ro")
+	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0 || r.MergeReplies != nil || r.IsReadOnlyScript())
 }
+
+// IsReadOnlyScript reports whether the request travels as a write, but runs anew whenever it is sent.
+func (r *DataRequest) IsReadOnlyScript() bool { return r.command.evalName == "eval_ro" }
+
+// HasRules reports whether the node checks the rules of a gateway's client, and so may log a refusal.
+func (r *DataRequest) HasRules() bool { return string(r.Arguments[0]) == restrictName }
 
 // IsScript reports whether the request is a write that can delay the later writes of its connection for long.
 func (r *DataRequest) IsScript() bool { return r.program != nil }

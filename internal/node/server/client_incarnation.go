@@ -35,11 +35,14 @@ func (c *connection) getIncarnation() string {
 	return ""
 }
 
-// runClientIncarnation ends the connection after an error, so that no pipelined request reaches another cluster.
+// isIncarnationCheck reports whether any error of a request must end its connection, so that no pipelined request reaches another cluster.
+func isIncarnationCheck(arguments [][]byte) bool {
+	return len(arguments) > 1 && isKeyword(arguments[0], "client") && isKeyword(arguments[1], "incarnation")
+}
+
 func runClientIncarnation(c *connection, arguments [][]byte) error {
 	actual := c.getIncarnation()
 	if err := checkIncarnation(arguments[2:], actual); err != nil {
-		c.isEnding = true
 		return err
 	}
 	c.pinnedIncarnation = actual

@@ -135,6 +135,7 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 			return 0
 		} else if err != nil {
 			c.addError(err)
+			c.isEnding = c.isEnding || isIncarnationCheck(arguments)
 		}
 	}
 	return consumed
@@ -168,6 +169,7 @@ func (c *connection) pauseInput() {
 	if !c.isPaused {
 		c.isPaused = true
 		c.socket.PauseInput()
+		c.watchInput()
 	}
 }
 
@@ -302,6 +304,7 @@ func (c *connection) HandleDrain() { c.ScheduleAdvance() }
 // HandleEndOfInput implements eventloop.EndOfInputHandler.
 func (c *connection) HandleEndOfInput() {
 	c.isEnding = true
+	c.watchInput()
 	c.advanceQueue()
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -19,8 +20,17 @@ type connectionState struct {
 	mode                 connectionMode
 	transaction          *transaction
 	// relay is nil without TLS.
-	relay *relayState
+	relay   *relayState
+	session SessionState
 }
+
+// maxFlushDelay is how long a leaving connection waits for its client to read. It then takes its unsent replies along,
+// because that client may read nothing until it has sent its whole pipeline.
+const maxFlushDelay = time.Second
+
+// outputTag precedes the unsent replies, before the fields. It is no valid tag of a field, so that a successor
+// of 0.4.0 closes the connection instead of skipping them.
+const outputTag = 0
 
 // connectionStateFields is read by the next release during an upgrade.
 var connectionStateFields = wire.TaggedFields[connectionState]{
@@ -33,12 +43,14 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewUintField(7, modeCaching, func(s *connectionState) *connectionMode { return &s.mode }),
 	wire.NewEncodedField(8, func(s *connectionState) **transaction { return &s.transaction }, appendTransaction, readTransaction),
 	wire.NewEncodedField(9, func(s *connectionState) **relayState { return &s.relay }, appendRelayState, readRelayState),
+	wire.NewUintField(10, math.MaxInt64, func(s *connectionState) *time.Duration { return &s.session.InputAge }),
+	wire.NewBoolField(11, func(s *connectionState) *bool { return &s.session.IsOrphaned }),
 }
 
-// HandOverConnections makes each connection leave through handOver, as soon as its replies are sent.
+// HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.
 // handOver gets the arguments of AdoptConnection, and must not block.
 func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
-	s.handOver = handOver
+	s.handOver, s.handOverTime = handOver, time.Now()
 	for c := range s.connections {
 		c.isEnding = c.isEnding || c.link != nil // Its reads go to the nodes until it has reached the successor.
 		c.ScheduleAdvance()
@@ -50,16 +62,26 @@ func (c *connection) isLeaving() bool {
 	return c.server.handOver != nil && !c.isEnding && c.pending == nil && c.socket.CanDetach() && !c.parser.IsDiscarding()
 }
 
-// leaveServer does nothing until the connection's replies are sent. It must not run inside HandleInput.
+// leaveServer does nothing while a request is in progress. It must not run inside HandleInput.
 func (c *connection) leaveServer() {
-	if !c.session.IsEmpty() || c.streamRead != nil || c.socket.CountUnsent() > 0 {
+	if !c.session.IsEmpty() || c.streamRead != nil && !c.streamRead.isBlocked() {
 		return
 	}
-	relay := c.describeRelay()
+	var encodedState []byte
+	if output := c.socket.GetUnsentOutput(); len(output) > 0 {
+		if time.Since(c.server.handOverTime) < maxFlushDelay {
+			return
+		}
+		encodedState = wire.AppendBytes([]byte{outputTag}, output)
+	}
+	relay, sessionState := c.describeRelay(), c.exportSession()
 	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.
-		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay}
+		if c.streamRead != nil {
+			keptInput = append(c.streamRead.encodeRequest(), keptInput...)
+		}
+		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay, sessionState}
 		c.dropRequests()
-		c.server.handOver(fd, connectionStateFields.AppendFields(nil, &state))
+		c.server.handOver(fd, connectionStateFields.AppendFields(encodedState, &state))
 	}
 }
 
@@ -67,10 +89,15 @@ func (c *connection) leaveServer() {
 func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []byte) error {
 	var state connectionState
 	reader := wire.NewReader(encodedState)
+	var output []byte
+	if len(encodedState) > 0 && encodedState[0] == outputTag {
+		reader.ReadUint()
+		output = reader.ReadBytes()
+	}
 	connectionStateFields.ReadFields(&reader, &state)
 	stateErr := reader.Finish()
 	return errors.Join(stateErr, loop.AdoptConn(fd, []byte(state.keptInput), func(socket *eventloop.Conn) eventloop.Handler {
-		if stateErr != nil || !s.acceptsRelay(state.relay) || s.contradictsIncarnation(state.pinnedIncarnation) {
+		if socket.Output = append(socket.Output, output...); stateErr != nil || !s.acceptsRelay(state.relay) || s.contradictsIncarnation(state.pinnedIncarnation) {
 			return nil
 		}
 		c := s.addConnection(socket)
@@ -78,7 +105,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
 		c.adoptRelay(state.relay)
-		c.session.SetLeaseReads(!c.refusesLease)
+		c.importSession(state.session)
 		c.ScheduleAdvance() // This server may have a successor already.
 		return c
 	}))

@@ -18,7 +18,7 @@ import (
 
 const (
 	maxStreamCount = 1024
-	// maxStreamReplySize is the size from which a reply omits further streams.
+	// maxStreamReplySize is the size from which a reply omits further streams, as it does while memory is scarce.
 	maxStreamReplySize = 8 << 20
 	// minRoundInterval lets the records of several log entries share a reply.
 	minRoundInterval = 20 * time.Millisecond
@@ -28,6 +28,8 @@ const (
 	// endlessBlock stands for BLOCK 0.
 	endlessBlock = 100 * 365 * 24 * time.Hour
 )
+
+var errStreamReadEnded = codedError("TRYAGAIN the server is closing this connection: resend XREAD on another")
 
 // streamRead is an unanswered XREAD.
 type streamRead struct {
@@ -123,7 +125,7 @@ func (r *streamRead) addPage(output []byte, index int, encoded []byte) []byte {
 		r.failure = append(r.failure[:0], encoded...)
 	} else if cursor, _ := page.PopElement(), page.PopElement(); string(page.Bytes) == "*0\r\n" {
 		r.cursors[index] = slices.Clone(cursor.Bytes)
-	} else if len(r.streams) < maxStreamReplySize {
+	} else if r.streamCount == 0 || len(r.streams) < maxStreamReplySize && !r.connection.server.isMemoryScarce() {
 		if r.streamCount++; version == resp.Version2 {
 			r.streams = resp.AppendArrayHeader(r.streams, 2)
 		}
@@ -144,7 +146,7 @@ func (r *streamRead) addPage(output []byte, index int, encoded []byte) []byte {
 	default:
 		output = resp.AppendNullArray(output, version)
 	}
-	r.connection.streamRead = nil
+	r.connection.streamRead, r.streams = nil, nil
 	return output
 }
 
@@ -164,6 +166,24 @@ func (r *streamRead) scheduleRound(interval time.Duration) {
 	r.timer.Reset(max(min(interval-time.Since(r.roundTime), r.blockDuration-time.Since(r.startTime)), 0))
 }
 
+// isBlocked reports whether r waits for its next round.
+func (r *streamRead) isBlocked() bool { return r.timer != nil && r.pendingCount == 0 }
+
+// encodeRequest returns an XREAD that continues r, which is blocked, so its cursors are resolved.
+func (r *streamRead) encodeRequest() []byte {
+	remaining := strconv.AppendInt(nil, max((r.blockDuration-time.Since(r.startTime)).Milliseconds(), 0)+1, 10)
+	options := [][]byte{[]byte("XREAD"), []byte("COUNT"), r.count, []byte("BLOCK"), remaining, []byte("STREAMS")}
+	return resp.AppendCommand(nil, slices.Concat(options, r.keys, r.cursors)...)
+}
+
+// getSize returns the memory of the collected pages. r may be nil.
+func (r *streamRead) getSize() int {
+	if r == nil {
+		return 0
+	}
+	return cap(r.streams)
+}
+
 func (r *streamRead) handleTimer() {
 	c := r.connection
 	if c.node != nil {
@@ -172,9 +192,11 @@ func (r *streamRead) handleTimer() {
 	switch {
 	case c.session.IsClosed():
 		return
-	case c.isEnding || c.isLeaving() || c.isPaused && c.socket.HasRemoteClosed():
+	case c.isEnding || c.isPaused && c.socket.HasRemoteClosed(): // A null would claim that BLOCK has elapsed.
 		c.streamRead = nil
-		c.addReply(resp.AppendNullArray(nil, c.version))
+		c.addReply(appendError(nil, errStreamReadEnded))
+	case c.isLeaving(): // The successor runs the next round.
+		r.timer.Reset(minRoundInterval)
 	default:
 		c.session.RestartTimeout()
 		r.startRound()

@@ -55,19 +55,22 @@ func (m *Move) FinishMove(target *Server, loop *eventloop.Loop) bool {
 	if !c.isMovable() || !c.session.IsEmpty() || !c.socket.CanMove() || c.link != nil && !c.link.IsIdle() {
 		return false
 	}
-	state := *c
-	if c.socket.MoveTo(loop, func(socket *eventloop.Conn) eventloop.Handler { return target.continueConnection(socket, &state) }) != nil {
+	state, sessionState := *c, c.exportSession()
+	if c.socket.MoveTo(loop, func(socket *eventloop.Conn) eventloop.Handler {
+		return target.continueConnection(socket, &state, sessionState)
+	}) != nil {
 		return false
 	}
 	c.dropRequests()
 	return true
 }
 
-func (s *Server) continueConnection(socket *eventloop.Conn, c *connection) *connection {
+func (s *Server) continueConnection(socket *eventloop.Conn, c *connection, sessionState SessionState) *connection {
 	c.server, c.socket, c.session = s, socket, s.backend.OpenSession(c, socket)
 	c.isScheduled, c.isPolled, c.isTracked, c.trackedSize, c.quotaIteration = false, false, false, 0, 0
-	c.session.SetLeaseReads(!c.refusesLease)
+	c.importSession(sessionState)
 	s.connections[c] = struct{}{}
+	c.setClient(c.name, c.version)
 	s.counters.ConnectedClients++
 	if s.admission != nil {
 		s.admission.authenticated[c] = struct{}{}

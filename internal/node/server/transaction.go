@@ -145,7 +145,10 @@ func runExec(c *connection, _ [][]byte) error {
 		return errExecAborted
 	}
 	localCommands := t.localCommands
-	filter := func(output, reply []byte) []byte { return c.appendExecReply(output, reply, version, localCommands) }
+	commandCount := t.commandCount
+	filter := func(output, reply []byte) []byte {
+		return spreadUncertainError(c.appendExecReply(output, reply, version, localCommands), len(output), version, commandCount)
+	}
 	if len(t.dataCommands) == 0 && len(t.watches.revisions) == 0 {
 		c.addReply(filter(nil, resp.AppendArrayHeader(nil, 0)))
 		return nil

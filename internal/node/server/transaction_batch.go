@@ -29,7 +29,14 @@ func (c *connection) queueBatch(arguments [][]byte, filter session.ReplyFilter) 
 			return err
 		}
 	}
-	if err := visitBatchSteps(arguments[1], func(step [][]byte) error { return c.addBatchStep(&batch, step) }); err != nil {
+	addStep := func(step [][]byte) error {
+		err := c.addBatchStep(&batch, step)
+		if err == nil && c.node == nil {
+			batch.steps.addStep(&c.server.request)
+		}
+		return err
+	}
+	if err := visitBatchSteps(arguments[1], addStep); err != nil {
 		return err
 	}
 	if batch.Slot, err = findSlot(batch.Keys); err != nil {

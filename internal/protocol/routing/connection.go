@@ -96,7 +96,8 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	case unordered.IsThrottled(reply):
 		c.reduceWindow()
 		return request, false
-	case unordered.IsQuorumBegin(reply), unordered.IsQuorumEnd(reply):
+	// A node of 0.4.0 lets a script return these as its error.
+	case c.pipeline != &c.router.writes && (unordered.IsQuorumBegin(reply) || unordered.IsQuorumEnd(reply)):
 		c.lease.isQuorumReply = unordered.IsQuorumBegin(reply)
 		return request, false
 	case unordered.IsResumed(reply):

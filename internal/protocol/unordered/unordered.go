@@ -5,7 +5,7 @@
 // After CLIENT UNORDERED, a read that must wait for a write gets the marker "-DEFERRED" in its position.
 // Later, the marker "-RESUMED n" precedes the reply to the nth deferred read of the connection, counted from 1.
 // If such a connection states a lease window, "-QUORUM BEGIN" and "-QUORUM END" enclose the replies that used no lease.
-// The markers are error frames, which no value can imitate, and which are alike in RESP2 and RESP3.
+// The markers are error frames, which no value or script can imitate, and which are alike in RESP2 and RESP3.
 package unordered
 
 import (
@@ -62,6 +62,11 @@ func IsDeferred(frame *resp.Reply) bool {
 // IsResumed reports whether frame is the result of AppendResumed.
 func IsResumed(frame *resp.Reply) bool {
 	return frame.Kind == resp.KindError && bytes.HasPrefix(frame.Bytes, []byte(resumedPrefix))
+}
+
+// IsMarker reports whether frame is any of the markers.
+func IsMarker(frame *resp.Reply) bool {
+	return IsThrottled(frame) || IsDeferred(frame) || IsResumed(frame) || IsQuorumBegin(frame) || IsQuorumEnd(frame)
 }
 
 // Tracker holds a client's deferred requests of one connection. The zero value is empty.

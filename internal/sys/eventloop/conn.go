@@ -71,6 +71,8 @@ type Conn struct {
 	tls               *tlsLayer  // nil for a plain connection
 	diversion         *Diversion // nil after the first input
 	keptInput         []byte
+	receivedSize      int64  // the bytes that were read from the socket
+	inputOffset       int64  // receivedSize before the last read
 	sentSize          int    // the prefix of Output that is already in the socket, or encrypted
 	sendQueueSize     int    // an upper bound of the bytes that the socket has not transmitted
 	spareSize         int    // the share of Loop.spareSize
@@ -264,6 +266,7 @@ func (c *Conn) readInput() {
 	}
 	size, errno := receiveBytes(c.fd, buffer)
 	if size > 0 && c.priority == PriorityClient {
+		c.inputOffset, c.receivedSize = c.receivedSize, c.receivedSize+int64(size)
 		c.loop.readLatePeerInput()
 	}
 	if size == len(buffer) {

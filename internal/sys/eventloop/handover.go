@@ -34,8 +34,11 @@ func (l *Loop) AdoptListener(fd int, priority Priority, accept func(*Conn) Handl
 // CanDetach reports whether the connection is open and not in a TLS handshake.
 func (c *Conn) CanDetach() bool { return c.state == stateOpen && (c.tls == nil || c.hasTLSSession()) }
 
+// GetUnsentOutput returns the part of Output that the socket has not accepted yet.
+func (c *Conn) GetUnsentOutput() []byte { return c.Output[c.sentSize:] }
+
 // DetachSocket closes the Conn but not its socket, and returns the arguments of AdoptConn. The caller owns fd.
-// It requires CanDetach, and that Output is sent.
+// It requires CanDetach. The successor must send GetUnsentOutput first.
 func (c *Conn) DetachSocket() (fd int, keptInput []byte, err error) {
 	if fd, err = duplicateDescriptor(c.fd); err == nil && c.tls != nil {
 		fd, err = c.startRelay(fd)
@@ -58,7 +61,7 @@ func (l *Loop) AdoptConn(fd int, keptInput []byte, accept func(*Conn) Handler) e
 	if err != nil {
 		return err
 	}
-	c.usesBudgets, c.keptInput, c.isPaused = true, keptInput, true
+	c.usesBudgets, c.keptInput, c.receivedSize, c.isPaused = true, keptInput, int64(len(keptInput)), true
 	c.setHandler(accept(c))
 	c.ResumeInput()
 	return nil

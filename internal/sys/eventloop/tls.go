@@ -39,6 +39,8 @@ type tlsLayer struct {
 	verifiedChains [][]*x509.Certificate
 	// relayedSocket, unless nil, replaces the loop as the source of input and the target of output.
 	relayedSocket *os.File
+	// flushOutput writes output to relayedSocket once.
+	flushOutput func() error
 }
 
 // wouldBlockError is temporary, which is the only kind of error that a tls.Conn survives.
@@ -78,6 +80,9 @@ func (t *tlsLayer) Read(buffer []byte) (int, error) {
 
 func (t *tlsLayer) Write(data []byte) (int, error) {
 	if t.relayedSocket != nil {
+		if err := t.flushOutput(); err != nil {
+			return 0, err
+		}
 		return t.relayedSocket.Write(data)
 	}
 	t.output = append(t.output, data...)

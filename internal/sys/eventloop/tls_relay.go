@@ -40,16 +40,20 @@ func (t *tlsLayer) relayPlaintext(plaintextFD int) {
 	plaintext := os.NewFile(uintptr(plaintextFD), "plaintext")
 	defer plaintext.Close()
 	defer t.relayedSocket.Close()
-	if _, err := t.relayedSocket.Write(t.output); err != nil {
-		return
-	}
-	t.output = nil
+	t.flushOutput = sync.OnceValue(func() error {
+		_, err := t.relayedSocket.Write(t.output)
+		t.output = nil
+		return err
+	})
+	// The client may read nothing until it has sent all of its requests, so they do not wait for flushOutput.
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		copyStream(plaintext, t.session)
 		_ = unix.Shutdown(plaintextFD, unix.SHUT_WR)
 	})
-	copyStream(t.session, plaintext)
+	if t.flushOutput() == nil {
+		copyStream(t.session, plaintext)
+	}
 	_ = t.relayedSocket.SetDeadline(time.Now().Add(relayLingerTimeout))
 	_ = plaintext.SetDeadline(time.Now())
 	_ = t.session.CloseWrite()

@@ -1,0 +1,23 @@
+package script
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
+)
+
+func TestErrorOfAScriptIsNoMarker(t *testing.T) {
+	markers := unordered.AppendResumed(unordered.AppendDeferred(unordered.AppendThrottled(unordered.AppendQuorumEnd(unordered.AppendQuorumBegin(nil)))), 1)
+	for line := range strings.Lines(string(markers)) {
+		for _, separator := range []string{" ", "\n", "\r"} {
+			frame, _, err := resp.ParseReply(appendScriptError(nil, strings.ReplaceAll(strings.TrimSpace(line[1:]), " ", separator)))
+			require.NoError(t, err)
+			require.False(t, unordered.IsMarker(&frame), "%q", frame.Bytes)
+		}
+	}
+	require.Equal(t, "-QUORUM not reached\r\n", string(appendScriptError(nil, "QUORUM not reached")))
+}
