@@ -58,7 +58,7 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 		Args:    cobra.ArbitraryArgs,
 		PreRunE: rejectExplicitZeros,
 	}
-	command.Flags().BoolVar(&options.IsRenewal, "renew", false, "also replace the existing certificates")
+	command.Flags().BoolVar(&options.IsRenewal, "renew", false, "also replace the existing certificates, and without arguments those of gateways")
 	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultValidity, "lifetime of a new certificate")
 	command.Flags().StringSliceVar(&options.FurtherNames, "san", nil, "further host `NAMES` and IP addresses, such as a load balancer's; implies --renew, and later renewals keep them")
 	command.AddCommand(newCertsStatusCommand(), newGatewayCertificateCommand(), newAddAuthorityCommand(), newRemoveAuthoritiesCommand())
@@ -76,6 +76,7 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 			}
 			options.Machines = append(options.Machines, security.Machine{Name: name, Host: host})
 		}
+		options.RenewsGateways = options.IsRenewal && len(arguments) == 0
 		options.IsRenewal = options.IsRenewal || command.Flags().Changed("san")
 		options.Addresses = resolveHosts(command, options.Machines)
 		paths, err := directory.IssueCertificates(options)

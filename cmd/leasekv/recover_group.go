@@ -18,7 +18,7 @@ func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.Docu
 		return store, err
 	}
 	fmt.Fprintf(output, "The configuration group cannot elect a leader.\nA new group continues from revision %v, the newest that a responding machine holds.\n"+
-		"Its plans end, and any later change of settings or users is undone.\n\n", recovery.GetDocument().Revision)
+		"Its plans end, and any later change is undone, except for those in this host's users.toml.\n\n", recovery.GetDocument().Revision)
 	if len(recovery.SilentMachines) > 0 && !removesUnreachable {
 		return store, fmt.Errorf("configuration group: machines that do not respond (%s) may hold a newer revision: start them, or add --remove-unreachable if they are permanently down",
 			strings.Join(recovery.SilentMachines, ", "))

@@ -21,12 +21,12 @@ func newUserCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "user",
 		Short: "Manage the users of a cluster",
-		Long: `Change the users on all nodes and gateways. The roles are read-only, feed, read-write and admin.
+		Long: `Change the users on all nodes and gateways. The roles are read-only, feed, read-write, gateway and admin.
 Secrets are generated, and written to NAME.secret in the security directory, beside users.toml.
 Before init or adopt, or with --offline, only that file changes: copy it to each machine.
 remove, revoke-previous, set-role and set-rules exit with 1 if a machine has not confirmed the stored change.`,
 	}
-	command.PersistentFlags().Bool("offline", false, "use only this host's users.toml, as after the loss of every admin secret")
+	command.PersistentFlags().Bool("offline", false, "change only this host's users.toml, as after the loss of every admin secret")
 	type directory = security.Directory
 	withName := func(newEdit func(string) security.UserEdit) userEdit {
 		return func(_ directory, name string, _ security.Role) security.UserEdit { return newEdit(name) }
@@ -64,17 +64,23 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 		}
 		secretFile := directory.GetSecretFile(arguments[0])
 		var outdatedMachines []string
+		var isUnconfirmed bool
 		if client != nil {
 			err = keepSecretOnFailure(secretFile, func() (err error) {
 				outdatedMachines, err = editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
 				return err
 			})
-		} else if err = directory.EditUsers(edit(directory, arguments[0], role)); err == nil {
-			printWrittenFiles(command, directory.GetUsersFile())
+		} else {
+			isUnconfirmed, err = editUsersFile(command, cluster, edit(directory, arguments[0], role))
 		}
-		if err == nil && writesSecret {
+		switch {
+		case err != nil:
+		case writesSecret: // Each other edit can withdraw access.
 			printWrittenFiles(command, secretFile)
-		} else if err == nil && len(outdatedMachines) > 0 { // Each edit that writes no secret can withdraw access.
+		case isUnconfirmed:
+			return fmt.Errorf("user %q keeps its previous access if the cluster has a configuration group: repeat the command once a node responds, "+
+				"or with --offline on a host that has a machine's certificate", arguments[0])
+		case len(outdatedMachines) > 0:
 			return fmt.Errorf("the change is stored, but user %q may keep its previous access on the unconfirmed machines (%s): make sure that they are stopped, or reconnect them",
 				arguments[0], strings.Join(outdatedMachines, ", "))
 		}
@@ -139,7 +145,7 @@ func newUserListCommand() *cobra.Command {
 		readUsers := directory.ReadUsers
 		if client != nil {
 			readUsers = func() (*security.Users, error) {
-				return client.FindUsersInEffect(command.Context(), client.GetDocument())
+				return client.FindUsersInEffect(command.Context())
 			}
 		}
 		users, err := readUsers()

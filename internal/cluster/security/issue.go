@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"slices"
@@ -40,6 +41,8 @@ type IssueOptions struct {
 	Validity  time.Duration
 	// IsRenewal also replaces the certificates that exist.
 	IsRenewal bool
+	// RenewsGateways replaces each certificate of IssueGatewayCertificate by one for the same names.
+	RenewsGateways bool
 	// FurtherNames are host names and IP addresses besides each machine's own, such as that of a load balancer.
 	// With nil, a renewal keeps those of the previous certificate.
 	FurtherNames []string
@@ -77,27 +80,13 @@ func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err 
 				failures = append(failures, fmt.Errorf("%w; leasekv certs --renew replaces it", err))
 			}
 		}
+		if options.RenewsGateways {
+			renewed, err := d.renewGatewayCertificates(options, &signer)
+			paths, failures = append(paths, renewed...), append(failures, err)
+		}
 		return errors.Join(failures...)
 	})
 	return paths, err
-}
-
-// IssueGatewayCertificate creates or replaces a server certificate for options.FurtherNames, which is no machine's identity.
-func (d Directory) IssueGatewayCertificate(name string, options IssueOptions) (path string, err error) {
-	if err := checkName("gateway", name); err != nil {
-		return "", err
-	}
-	path = d.joinPath("gateway-" + name + ".pem")
-	return path, d.runLocked(func() error {
-		signer, err := d.readSigner(options.ClusterID)
-		if err != nil {
-			return err
-		}
-		template := newTemplate(options.ClusterID, name, options.Validity)
-		template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-		addHosts(template, options.FurtherNames...)
-		return writeKeyPair(path, "", template, &signer)
-	})
 }
 
 // initializeDirectory writes the authority file last, so that it resumes after an interruption, and so that it
@@ -170,10 +159,14 @@ func (d Directory) AddAuthority(clusterID string) error {
 	})
 }
 
-// RemoveOldAuthorities trusts only the signing authority, which must have issued the certificate of each machine.
+// RemoveOldAuthorities trusts only the signing authority, which must have issued the certificate of each machine and gateway.
 func (d Directory) RemoveOldAuthorities(clusterID string, machines []Machine) error {
 	return d.runLocked(func() error {
 		signer, err := d.readSigner(clusterID)
+		if err != nil {
+			return err
+		}
+		certificates, err := d.readGatewayCertificates(clusterID)
 		if err != nil {
 			return err
 		}
@@ -182,8 +175,11 @@ func (d Directory) RemoveOldAuthorities(clusterID string, machines []Machine) er
 			if err != nil {
 				return err
 			}
-			if pair.Leaf.CheckSignatureFrom(signer.Leaf) != nil {
-				return fmt.Errorf("an old authority signed %s: renew the certificates first", d.GetMachineFile(machine.Name))
+			certificates[d.GetMachineFile(machine.Name)] = pair.Leaf
+		}
+		for _, path := range slices.Sorted(maps.Keys(certificates)) {
+			if certificates[path].CheckSignatureFrom(signer.Leaf) != nil {
+				return fmt.Errorf("an old authority signed %s: renew the certificates first", path)
 			}
 		}
 		return d.writeAuthorities(signer.Leaf)

@@ -14,10 +14,12 @@ const (
 	RoleReadOnly
 	RoleFeed
 	RoleReadWrite
+	// RoleGateway is for the own user of a gateway beside an application, which forwards writes and reads of the feed.
+	RoleGateway
 	RoleAdmin
 )
 
-var roleNames = []string{"none", "read-only", "feed", "read-write", "admin"}
+var roleNames = []string{"none", "read-only", "feed", "read-write", "gateway", "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -33,7 +35,7 @@ func CheckUserName(name string) error { return checkName("user", name) }
 func ParseRole(name string) (Role, error) {
 	index := slices.Index(roleNames, name)
 	if index <= int(RoleNone) {
-		return RoleNone, fmt.Errorf("role %.20q must be %s, %s, %s or %s", name, RoleFeed, RoleReadOnly, RoleReadWrite, RoleAdmin)
+		return RoleNone, fmt.Errorf("role %.20q must be %s, %s, %s, %s or %s", name, RoleFeed, RoleReadOnly, RoleReadWrite, RoleGateway, RoleAdmin)
 	}
 	return Role(index), nil
 }

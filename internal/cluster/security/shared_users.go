@@ -6,10 +6,25 @@ import "time"
 // machine's own file is newer. It is safe on any goroutine.
 func (s *Store) SetSharedUsers(content string) {
 	if *s.sharedUsers.Swap(&content) != content {
-		select {
-		case s.reloadRequests <- struct{}{}:
-		default:
-		}
+		s.requestReload()
+	}
+}
+
+// ConfirmUsersUntil makes WatchFiles set Status.AreUsersUnconfirmed from deadline on. It is safe on any goroutine.
+func (s *Store) ConfirmUsersUntil(deadline time.Time) {
+	s.usersDeadline.Store(&deadline)
+	s.requestReload()
+}
+
+func (s *Store) areUsersUnconfirmed() bool {
+	deadline := s.usersDeadline.Load()
+	return deadline != nil && time.Now().After(*deadline)
+}
+
+func (s *Store) requestReload() {
+	select {
+	case s.reloadRequests <- struct{}{}:
+	default:
 	}
 }
 
@@ -23,6 +38,14 @@ func SelectUsers(own *Users, sharedContent string) *Users {
 
 // IsShared reports whether the users derive from those that a command has stored in the configuration group.
 func (u *Users) IsShared() bool { return u.revision > 0 }
+
+// GetRevision returns 0 unless u is shared. u may be nil.
+func (u *Users) GetRevision() uint64 {
+	if u == nil {
+		return 0
+	}
+	return u.revision
+}
 
 // AdvanceRevision makes u newer than its earlier versions. It follows the wall clock, to exceed those of other hosts too.
 func (u *Users) AdvanceRevision() { u.revision = max(u.revision+1, uint64(time.Now().UnixMilli())) }

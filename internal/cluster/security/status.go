@@ -22,6 +22,8 @@ type Status struct {
 	Users             string    `json:"users"`
 	// ReloadError says why files on disk are not in use.
 	ReloadError string `json:"reload_error,omitempty"`
+	// AreUsersUnconfirmed is true while the cluster may have newer users, so that no user has any permission.
+	AreUsersUnconfirmed bool `json:"-"`
 }
 
 func newStatus(certificates *Certificates, users *Users) Status {

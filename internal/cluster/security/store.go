@@ -36,6 +36,7 @@ type Store struct {
 	// loadedUsers is the value of sharedUsers at the last loadState.
 	sharedUsers    atomic.Pointer[string]
 	loadedUsers    string
+	usersDeadline  atomic.Pointer[time.Time]
 	reloadRequests chan struct{}
 }
 
@@ -85,7 +86,9 @@ func (s *Store) loadState(previous *State) error {
 	if state.Certificates == nil || state.Users == nil {
 		return err
 	}
+	state.Users = new(*users) // A connection detects each new State by this pointer.
 	state.Status = newStatus(state.Certificates, state.Users)
+	state.Status.AreUsersUnconfirmed = s.areUsersUnconfirmed()
 	if err != nil {
 		state.Status.ReloadError = err.Error()
 	}
@@ -97,7 +100,8 @@ func (s *Store) loadState(previous *State) error {
 // Only one goroutine may call it.
 func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	previous, versions := s.GetState(), s.readVersions()
-	if versions == s.versions && s.loadedUsers == *s.sharedUsers.Load() && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
+	hasEqualUsers := s.loadedUsers == *s.sharedUsers.Load() && previous.Status.AreUsersUnconfirmed == s.areUsersUnconfirmed()
+	if versions == s.versions && hasEqualUsers && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
 		return false
 	}
 	s.versions = versions
@@ -111,9 +115,12 @@ func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 		return false
 	}
 	logger = logger.With("certificate", status.Certificate, "authorities", status.Authorities, "users", status.Users)
-	if err != nil {
+	switch {
+	case err != nil:
 		logger.Error("a security file is invalid, so its previous content stays in use", "error", err)
-	} else {
+	case status.AreUsersUnconfirmed:
+		logger.Error("refusing all users until the admin ports confirm them")
+	default:
 		logger.Info("reloaded the security files")
 	}
 	return true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
@@ -51,7 +52,23 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 	if h.guard != nil && !h.guard.IsFromMachine(request) {
 		query.OmitsUsers = !h.guard.HasRole(request, security.RoleReadWrite)
 	}
+	var newerUsers []byte
+	if values.Has("users") && h.Security != nil {
+		knownRevision, err := strconv.ParseUint(values.Get("users"), 10, 64)
+		switch users := h.Security.GetState().Users; {
+		case err != nil:
+			writeError(writer, http.StatusBadRequest, fmt.Errorf("users must be an unsigned integer: %w", err))
+			return
+		case query.OmitsUsers:
+			writeError(writer, http.StatusForbidden, fmt.Errorf("reading the users needs the role %s", security.RoleReadWrite))
+			return
+		case users.GetRevision() > knownRevision:
+			newerUsers = users.Format()
+		}
+	}
 	HandleQuery(func(ctx context.Context) (adminapi.ConfigurationResponse, error) {
-		return h.Configuration.GetConfiguration(ctx, query)
+		response, err := h.Configuration.GetConfiguration(ctx, query)
+		response.Users = string(newerUsers)
+		return response, err
 	})(writer, request)
 }

@@ -49,8 +49,8 @@ type backend struct {
 	freeRequests    freeList[request]
 	freeQueues      freeList[slotQueue]
 	counters        counters
-	// sumCounters includes those of the other workers.
-	sumCounters func() counters
+	// sumStatistics includes those of the other workers.
+	sumStatistics func() statistics
 	// wrapHost lets a simulation replace the clock and the sockets of the routers.
 	wrapHost func(*shardRoute) routing.Host[*request]
 }

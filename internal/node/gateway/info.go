@@ -35,10 +35,12 @@ type statistics struct {
 	connections server.Counters
 	requests    counters
 	load        float64
+	// usersDigest is empty in a sum if the workers enforce different users.
+	usersDigest string
 }
 
 func (w *worker) publishStatistics() *statistics {
-	current := &statistics{w.server.GetCounters(), w.backend.counters, w.load}
+	current := &statistics{w.server.GetCounters(), w.backend.counters, w.load, w.server.GetUsersDigest()}
 	current.requests.linkReads = w.backend.local.linkReadCount
 	current.requests.sequencedWrites = w.backend.writes.answeredCount
 	w.published.Store(current)
@@ -47,9 +49,12 @@ func (w *worker) publishStatistics() *statistics {
 
 // sumStatistics runs on the loop of caller. The other workers' shares are up to routing.MonitorInterval old.
 func (g *gateway) sumStatistics(caller *worker) (total statistics) {
-	caller.publishStatistics()
+	total.usersDigest = caller.publishStatistics().usersDigest
 	for _, w := range g.workers {
 		share := w.published.Load()
+		if share.usersDigest != total.usersDigest {
+			total.usersDigest = ""
+		}
 		total.connections.AddConnections(share.connections)
 		total.requests.answeredReads += share.requests.answeredReads
 		total.requests.answeredWrites += share.requests.answeredWrites
@@ -70,7 +75,8 @@ func (*backend) IsMaster() bool { return true }
 
 // ListInfoSections implements server.Backend.
 func (b *backend) ListInfoSections() []server.InfoSection {
-	searchingCount, total := 0, b.sumCounters()
+	sum := b.sumStatistics()
+	searchingCount, total := 0, sum.requests
 	for _, shard := range b.shards {
 		if shard.main.router.GetSearchDuration() > 0 {
 			searchingCount++
@@ -84,6 +90,7 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
 			{"retries", total.retries}, {"repeated_reads", total.repeatedReads}, {"shared_reads", total.sharedReads},
 			{"link_reads", total.linkReads}, {"sequenced_writes", total.sequencedWrites}, {"moved_connections", total.movedConnections},
+			{"users_digest", sum.usersDigest},
 		}},
 	}
 }

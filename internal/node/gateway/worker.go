@@ -37,7 +37,7 @@ func (g *gateway) addWorker(bootID string) error {
 	}
 	w := &worker{loop: loop, backend: newBackend(g.options, loop, bootID)}
 	w.backend.links.Stage = outgoingLinkStage
-	w.backend.sumCounters = func() counters { return g.sumStatistics(w).requests }
+	w.backend.sumStatistics = func() statistics { return g.sumStatistics(w) }
 	settings := g.options.Settings
 	settings.Share = server.Share{Index: len(g.workers), Count: g.options.ThreadCount, SumCounters: func() server.Counters { return g.sumStatistics(w).connections }}
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)

@@ -36,6 +36,7 @@ var (
 	errNoAuthentication = errors.New("AUTH is not enabled on this cluster")
 	errNotAuthenticated = codedError("NOAUTH Authentication required.")
 	errWrongSecret      = codedError("WRONGPASS invalid username-password pair or user is disabled.")
+	errUnconfirmedUsers = codedError("CLUSTERDOWN this gateway cannot fetch the current users from the nodes' admin ports")
 )
 
 // admissionState is the state of a secured server.
@@ -47,6 +48,8 @@ type admissionState struct {
 	// authenticated holds the open connections that have logged in, and unverified those to check against changed users.
 	authenticated map[*connection]struct{}
 	unverified    []*connection
+	// areUsersUnconfirmed is that of security.Status.
+	areUsersUnconfirmed bool
 }
 
 // login is what a connection authenticated with. It is checked again when the users change.
@@ -69,6 +72,7 @@ func (s *Server) SetSecurity(state *security.State) {
 		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit), authenticated: map[*connection]struct{}{}}
 	}
 	s.certificates, s.users, s.usersDigest = state.Certificates, state.Users, state.Status.Users
+	s.admission.areUsersUnconfirmed = state.Status.AreUsersUnconfirmed
 	s.admission.unverified = slices.Collect(maps.Keys(s.admission.authenticated))
 }
 
@@ -141,11 +145,24 @@ func (c *connection) refreshRole() bool {
 	if c.pending != nil {
 		return c.authenticateGateway()
 	}
-	c.users, c.role, c.rules = c.server.users, c.findRole(c.login), c.server.users.GetRules(c.login.user)
-	if c.isEnding = c.role == roleConnect; c.streamRead != nil && !c.mayReadFeed() {
+	role := c.findRole(c.login)
+	c.applyRole(role)
+	if c.isEnding = role == roleConnect; c.streamRead != nil && !c.mayReadFeed() {
 		c.closeAfterReplies()
 	}
 	return !c.isEnding
+}
+
+// applyRole gives the connection the permissions of its login, or none while the users are unconfirmed.
+func (c *connection) applyRole(role role) {
+	c.users, c.role, c.rules = c.server.users, role, c.server.users.GetRules(c.login.user)
+	if c.server.areUsersUnconfirmed() {
+		c.role = roleConnect
+	}
+}
+
+func (s *Server) areUsersUnconfirmed() bool {
+	return s.admission != nil && s.admission.areUsersUnconfirmed
 }
 
 // parsePendingRequest is parseRequest for a connection that has not authenticated.
@@ -197,6 +214,8 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 	s := c.server
 	if s.users == nil {
 		return errNoAuthentication
+	} else if s.areUsersUnconfirmed() {
+		return errUnconfirmedUsers
 	}
 	// Truncating bounds the work. No valid secret is that long.
 	attempt := login{user: user, secretHash: security.HashSecret(secret[:min(len(secret), MaxPendingInputSize)])}
@@ -221,7 +240,8 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 
 func (c *connection) finishLogin(accepted login, role role) {
 	c.endAuthentication()
-	c.role, c.rules, c.users, c.login, c.announcedUser = role, c.server.users.GetRules(accepted.user), c.server.users, accepted, ""
+	c.login, c.announcedUser = accepted, ""
+	c.applyRole(role)
 	c.server.admission.authenticated[c] = struct{}{}
 	if c.node != nil && accepted != gatewayLogin {
 		c.node.SetUser(accepted.user)

@@ -3,8 +3,10 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -12,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // usersTimeout bounds the wait for running nodes, and then that for running gateways, to apply new users.
@@ -39,10 +42,13 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	if err != nil {
 		return nil, nil, err
 	}
-	if result, err = client.FindUsersInEffect(ctx, document); err != nil {
+	if result, err = store.GetClient().FindUsersInEffect(ctx); err != nil {
 		return nil, nil, err
 	}
 	if err := result.ApplyEdit(edit); err != nil {
+		return nil, nil, err
+	}
+	if err := store.GetClient().checkRoleSupport(ctx, result); err != nil {
 		return nil, nil, err
 	}
 	result.AdvanceRevision()
@@ -59,15 +65,37 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	return result, store.GetClient().waitForGatewayUsers(ctx, result, outdatedMachines), nil
 }
 
-// FindUsersInEffect prefers the operator's file to users that a command has shared only if it was edited later, and a node uses it.
-func (c *Client) FindUsersInEffect(ctx context.Context, document *configuration.Document) (*security.Users, error) {
+// checkRoleSupport refuses security.RoleGateway during an upgrade, because a machine of an earlier release would ignore all of users.
+func (c *Client) checkRoleSupport(ctx context.Context, users *security.Users) error {
+	hasRole := func(user security.User) bool { return user.Role == security.RoleGateway }
+	stored := security.SelectUsers(nil, c.document.Users)
+	if !slices.ContainsFunc(users.ListUsers(), hasRole) || stored != nil && slices.ContainsFunc(stored.ListUsers(), hasRole) {
+		return nil
+	}
+	for _, shard := range c.GetClusterStatus(ctx).Shards {
+		if !slices.ContainsFunc(shard.Members, func(member MemberStatus) bool {
+			return member.Status != nil && member.Status.Replica.FeatureVersion >= raft.FeatureVersionCorrections
+		}) {
+			return fmt.Errorf("the role %s needs release 0.5.0 on every machine, and shard %d has not raised its feature version", security.RoleGateway, shard.Shard)
+		}
+	}
+	return nil
+}
+
+// FindUsersInEffect requires a document. It prefers the operator's file to FetchSharedUsers only if it was edited later, and a node uses it.
+func (c *Client) FindUsersInEffect(ctx context.Context) (*security.Users, error) {
 	own, ownErr := adminapi.GetSecurityDirectory(c.cluster).ReadUsers()
 	hasOwn := ownErr == nil
-	stored, err := security.ParseUsers([]byte(document.Users))
+	stored, _ := c.FetchSharedUsers(ctx) // Without a response, as for the role read-only, it has those of the document.
 	switch {
-	case err != nil || hasOwn && !stored.IsShared():
-		return own, ownErr
-	case !hasOwn || security.SelectUsers(own, document.Users) != own:
+	case stored == nil && hasOwn:
+		return own, nil
+	case stored == nil:
+		if adopted, err := security.ParseUsers([]byte(c.document.Users)); err == nil {
+			return adopted, nil
+		}
+		return nil, ownErr
+	case !hasOwn || own.GetRevision() <= stored.GetRevision():
 		return stored, nil
 	}
 	for _, shard := range c.GetClusterStatus(ctx).Shards {
@@ -126,9 +154,24 @@ func (c *Client) waitForGatewayUsers(ctx context.Context, users *security.Users,
 	return slices.DeleteFunc(outdatedMachines, func(name string) bool { return name == "" })
 }
 
+// checkGatewayUsers asks the supervisor, or else the gateway itself.
 func (c *Client) checkGatewayUsers(ctx context.Context, machineName, digest string) error {
-	status, err := c.GetGatewayStatus(ctx, machineName)
-	if status != nil && (status.Report == nil || status.Report.Users != digest) {
+	var actual string
+	status, err := c.GetMachineStatus(ctx, machineName)
+	switch address, hasGateway := c.cluster.FindGatewayAddress(machineName); {
+	case err == nil && status.Gateway == nil, errors.Is(err, ErrNoSupervisor) && !hasGateway:
+		return nil
+	case err == nil && status.Gateway.Report != nil:
+		actual = status.Gateway.Report.Users
+	case errors.Is(err, ErrNoSupervisor):
+		var fields map[string]string
+		fields, err = fetchInfoFields(ctx, address, c.getCredentials)
+		if errors.Is(err, syscall.ECONNREFUSED) && len(c.cluster.GetMachineNodes(machineName)) == 0 {
+			return nil // A retired machine has been stopped.
+		}
+		actual = fields["users_digest"]
+	}
+	if err == nil && actual != digest {
 		return errOtherUsers
 	}
 	return err

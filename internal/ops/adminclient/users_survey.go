@@ -1,0 +1,80 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+)
+
+// usersSurvey holds the newest of what some nodes know.
+type usersSurvey struct {
+	client *Client
+	// users is nil unless a command has shared some.
+	users           *security.Users
+	respondingNodes []topology.Node
+}
+
+func (s *usersSurvey) observeUsers(content string) {
+	if users := security.SelectUsers(nil, content); users.GetRevision() > s.users.GetRevision() {
+		s.users = users
+	}
+}
+
+// selectMachineNodes returns a random node of each machine.
+func (c *Client) selectMachineNodes() (selected []topology.Node) {
+	for _, name := range c.cluster.GetMachineNames() {
+		if nodes := c.cluster.GetMachineNodes(name); len(nodes) > 0 {
+			selected = append(selected, nodes[rand.IntN(len(nodes))])
+		}
+	}
+	return selected
+}
+
+// surveyUsers requires a document. The result has known, which may be nil, unless that document or one of nodes has newer users.
+// The error names the nodes that have not responded.
+func (c *Client) surveyUsers(ctx context.Context, nodes []topology.Node, known *security.Users) (usersSurvey, error) {
+	var mutex sync.Mutex
+	survey := usersSurvey{client: c, users: known}
+	if known == nil {
+		survey.observeUsers(c.document.Users)
+	}
+	path := fmt.Sprintf("%s?users=%d", adminapi.ConfigurationPath, survey.users.GetRevision())
+	err := ForEachNode(nodes, func(node topology.Node) error {
+		var response adminapi.ConfigurationResponse
+		var report ConfigurationReport
+		err := c.sendQuery(ctx, node, path, &response)
+		if err == nil && (response.Incarnation == nil || *response.Incarnation != c.cluster.Incarnation) {
+			return errors.New("the node is empty, or has another incarnation")
+		} else if err == nil && c.document.Revision.IsBefore(response.Revision) {
+			report, err = c.FetchNewerDocument(ctx, node, c.document.Revision)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		survey.observeUsers(response.Users)
+		if document := report.Document; survey.client.document.Revision.IsBefore(document.GetRevision()) {
+			survey.observeUsers(document.Users) // A node of release 0.4.0 sends no others.
+			survey.client, err = survey.client.WithDocument(document)
+		}
+		if err == nil {
+			survey.respondingNodes = append(survey.respondingNodes, node)
+		}
+		return err
+	})
+	return survey, err
+}
+
+// FetchSharedUsers requires a document. It returns the newest users of that and of the responding machines, or nil
+// if no command has shared any. A machine's are newer than the document's after an offline edit.
+func (c *Client) FetchSharedUsers(ctx context.Context) (*security.Users, error) {
+	survey, err := c.surveyUsers(ctx, c.selectMachineNodes(), nil)
+	if len(survey.respondingNodes) > 0 {
+		err = nil
+	}
+	return survey.users, err
+}

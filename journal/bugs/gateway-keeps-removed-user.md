@@ -1,0 +1,15 @@
+# A gateway without a supervisor keeps or readmits a removed user
+
+**Found by** model testers of the access rules. A gateway beside an application went back to older users after a failed poll, or once its own user was `read-only`. It missed `--offline` edits,
+and had no bound if it reached no admin port. `leasekv gateway --config` never asked at all.
+
+**Cause.** The poll took the document of whichever seed responded first, took omitted users for none, and treated silence as "unchanged".
+
+**Fix.** Both forms use `UsersFollower`. Nodes serve the users that they enforce, and the follower takes only higher revisions within an incarnation. It asks every machine each 5 s, so a node that is cut off hides nothing.
+Only the machines of a shard's majority confirm the users. At the start, and 30 s after the last confirmation, connections stay open but have no permissions. That also covers a restart with an old `users.toml`, without writing to a directory that may be read-only.
+
+**Cost.** One TLS handshake with each machine every 5 s. A gateway that a firewall keeps from the admin ports, or whose user is below `read-write`, no longer serves. Requests pay nothing.
+
+**Not changed.** A write that a gateway accepted before the removal, and holds for a leader, still executes. Dropping it would make the outcome of writes uncertain at each rotation of a secret.
+
+**Tests.** `TestEveryChangeOfAUserReachesEveryProcess`, `TestOutdatedMachineReadmitsNoRemovedUser`, `TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed`.
