@@ -62,7 +62,7 @@ func checkStatus(t *testing.T, report *history.Report, expected history.Status, 
 }
 
 func TestScenariosKeepThePromises(t *testing.T) {
-	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "zone-killed", "pause-leader-2s", "stale-follower", "service-paused", "p6-shared-cp-over"} {
+	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "zone-killed", "pause-leader-2s", "stale-follower", "service-paused", "service-without-leader", "service-clock-stop", "p6-shared-cp-over"} {
 		t.Run(name, func(t *testing.T) {
 			report := runAndCheck(t, name, newTestOptions(t))
 			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7, history.P8)
@@ -78,11 +78,13 @@ func TestTimeLimitOfLeaseReads(t *testing.T) {
 	if os.Getenv("LEASEKV_TEST_TIME_LIMITS") != "1" {
 		t.Skip("set LEASEKV_TEST_TIME_LIMITS=1 on an otherwise idle host")
 	}
-	for _, readMode := range []string{topology.ReadModeLease, topology.ReadModeClientLease} {
+	for _, mode := range []struct{ profile, readMode string }{
+		{topology.ProfileFixedSecond, topology.ReadModeLease}, {topology.ProfileFixedSecond, topology.ReadModeClientLease}, {topology.ProfileFast, ""},
+	} {
 		for _, name := range []string{"f2-both", "f3-machine", "kill-minority", "kill-all"} {
-			t.Run(readMode+"/"+name, func(t *testing.T) {
+			t.Run(mode.profile+"/"+mode.readMode+"/"+name, func(t *testing.T) {
 				options := newTestOptions(t)
-				options.ReadMode, options.acceptsQuorumReads = readMode, false
+				options.Profile, options.ReadMode, options.acceptsQuorumReads = mode.profile, mode.readMode, false
 				report := runAndCheck(t, name, options)
 				require.True(t, report.Run.HasLeaseReadCounts)
 				checkStatus(t, report, history.Passed, history.P3, history.P5)
@@ -111,9 +113,11 @@ func TestUnboundedFreezeBreaksLeaseReadsButNotQuorumReads(t *testing.T) {
 }
 
 func TestUnboundedFreezeBreaksNoReadOfTheFastProfile(t *testing.T) {
-	options := newTestOptions(t)
-	options.ReadMode = ""
-	checkStatus(t, runAndCheck(t, "unbounded-freeze", options), history.Passed, history.P2, history.P4)
+	for _, profile := range []string{topology.ProfileFast, topology.ProfileFixedSecond} {
+		options := newTestOptions(t)
+		options.Profile, options.ReadMode = profile, ""
+		checkStatus(t, runAndCheck(t, "unbounded-freeze", options), history.Passed, history.P2, history.P4)
+	}
 }
 
 func TestScenariosDetectPlantedDefects(t *testing.T) {
@@ -125,12 +129,14 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		scenario string
 		expected history.Promise
 	}{
-		"lease-from-ack":         {"late-acks-idle", history.P3},
-		"query-ignores-commits":  {"stale-follower", history.P2},
-		"no-deduplication":       {"transfer", history.P7},
-		"transaction-reads-late": {"transfer", history.P1},
-		"feed-omits-declines":    {"transfer", history.P9},
-		"void-does-not-block":    {"transfer", history.P8},
+		"lease-from-ack":             {"late-acks-idle", history.P3},
+		"shared-read-ignores-expiry": {"service-without-leader", history.P2},
+		"shared-read-ignores-stop":   {"service-clock-stop", history.P2},
+		"query-ignores-commits":      {"stale-follower", history.P2},
+		"no-deduplication":           {"transfer", history.P7},
+		"transaction-reads-late":     {"transfer", history.P1},
+		"feed-omits-declines":        {"transfer", history.P9},
+		"void-does-not-block":        {"transfer", history.P8},
 	} {
 		t.Run(defect, func(t *testing.T) {
 			options := newTestOptions(t)

@@ -19,6 +19,10 @@ func TestGatewaysKeepThePromises(t *testing.T) {
 			report := runAndCheck(t, name, options)
 			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P4, history.P7, history.P8)
 			require.Empty(t, report.Run.Errors)
+			if name != "unbounded-freeze" { // That scenario exceeds the clock bound of P3.
+				checkStatus(t, report, history.Passed, history.P3, history.P5, history.P9)
+				require.NoError(t, report.GetError())
+			}
 		})
 	}
 }

@@ -62,9 +62,14 @@ func (p *prober) getReplyTimeout() time.Duration {
 	return p.session.scaleTimeout(leaderProbeTimeouts) + p.session.cluster.RequestTimeout
 }
 
+// getSpacedProbeInterval is the interval of the probes that every member or gateway answers.
+func (w *workload) getSpacedProbeInterval() time.Duration {
+	return min(max(leaderProbeInterval, time.Duration(len(w.shards))*readOnlyProbeSpacing), w.session.scaleTimeout(0.1))
+}
+
 func (p *prober) getInterval() time.Duration {
 	if p.isReadOnly {
-		return min(max(leaderProbeInterval, time.Duration(len(p.shards))*readOnlyProbeSpacing), p.session.scaleTimeout(0.1))
+		return p.getSpacedProbeInterval()
 	}
 	if p.session.readClock() < time.Duration(p.leaderDeadline.Load()) {
 		return leaderProbeInterval

@@ -37,6 +37,23 @@ func (c *localCluster) getServiceCounters(ctx context.Context, machineName strin
 	return nil
 }
 
+// waitForCounters waits until each of counters has risen in the gateway of the named machine.
+func (s *script) waitForCounters(machineName string, counters ...string) {
+	var first map[string]uint64
+	s.retryStep(fmt.Sprintf("wait until the counters %v of %s rise", counters, machineName), func(ctx context.Context) error {
+		current := s.local.getServiceCounters(ctx, machineName)
+		if first == nil {
+			first = current
+		}
+		for _, counter := range counters {
+			if current[counter] <= first[counter] {
+				return fmt.Errorf("%s is %d", counter, current[counter])
+			}
+		}
+		return nil
+	})
+}
+
 // waitForGrants waits until, on a majority of a shard's size among the named machines, the service holds a grant,
 // syncs entries, and hears other services. Without that, a scenario would test only the nodes' own logs and sockets.
 func (s *script) waitForGrants(machineNames []string) {

@@ -22,6 +22,8 @@ func listServiceScenarios() []Scenario {
 		{Name: "service-killed", Description: "the service of a leader's machine, then every service, is killed and stays down; no election", clusterSteps: disturbServices(keepDown())},
 		{Name: "service-paused", Description: "likewise, paused", clusterSteps: disturbServices(pauseProcess())},
 		{Name: "service-cut", Description: "likewise, cut off from the other services", clusterSteps: disturbServices(cutPeersAndClients())},
+		{Name: "service-without-leader", Description: "a leader is paused until it is deposed, while its service runs", clusterSteps: pauseBesideService(false)},
+		{Name: "service-clock-stop", Description: "likewise, while the clocks of that service stand still", clusterSteps: pauseBesideService(true)},
 		{Name: "p6-shared-wipe", Description: "a machine that holds writes loses power and its shared log, while the other holders are cut off", clusterSteps: loseSharedLog("wiped", wipeDirectory)},
 		{Name: "p6-shared-cp-over", Description: "likewise, with an old copy written over that log by cp -a", clusterSteps: loseSharedLog("restored by cp -a", restoreOver)},
 		{Name: "p6-shared-bit-flip", Description: "likewise, with a flipped bit in that log", clusterSteps: loseSharedLog("bit flipped", flipSharedBits)},
@@ -45,6 +47,25 @@ func disturbServices(kind faultKind) func(*script) {
 		}
 		laterTerms := s.listTerms()
 		s.recordExpectation(history.Expectations, slices.Equal(terms, laterTerms), "the shards keep the terms %v; they have %v", terms, laterTerms)
+	}
+}
+
+// pauseBesideService leaves a published lease that its node cannot withdraw, so that only the service's own checks end it.
+func pauseBesideService(stopsClock bool) func(*script) {
+	return func(s *script) {
+		s.findRoles()
+		s.waitForCounters(s.leader.Machine, "shared_reads", "service_sequenced_writes")
+		// An entry that the paused leader has not applied would keep the service from reading its keys, whatever the lease says.
+		s.workload.areWritesPaused.Store(true)
+		s.sleepTimeouts(0.3)
+		s.beginFaultWithServices(pauseProcess(), []topology.Node{s.leader}, nil)
+		if stopsClock {
+			changeService := func(faults *faultapi.GatewayFaults, isActive bool) { faults.IsClockStopped = isActive }
+			s.beginFaultWithServices(faultKind{description: "clocks of the service stopped", changeService: changeService}, nil, []string{s.leader.Machine})
+		}
+		s.waitForDeposal(s.leader)
+		s.workload.areWritesPaused.Store(false)
+		s.sleepTimeouts(0.5)
 	}
 }
 

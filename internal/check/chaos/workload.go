@@ -142,6 +142,9 @@ func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 			random := rand.New(rand.NewPCG(w.session.options.Seed, uint64(1+shard.shard*workersPerShard+worker)))
 			workers = append(workers, func(ctx context.Context) { shard.runWorker(ctx, random) })
 		}
+		for _, address := range shard.listGatewayAddresses() {
+			workers = append(workers, func(ctx context.Context) { shard.probeGateway(ctx, address) })
+		}
 		for _, runWorker := range workers {
 			goroutines.Go(func() {
 				<-started

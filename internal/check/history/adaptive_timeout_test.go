@@ -17,15 +17,18 @@ func TestOnlyDelaysAndRestartsAllowTheLongestElectionTimeout(t *testing.T) {
 		fault           Fault
 		expectedSeconds int
 	}{
-		"cut":                  {Fault{Span: newSpan(20, 30)}, 1},
-		"delay":                {Fault{Span: newSpan(10, 18), DelaysMessages: true}, 10},
-		"earlier delay":        {Fault{Span: newSpan(10, 14), DelaysMessages: true}, 1},
-		"restart":              {Fault{Span: newSpan(10, 15), RestartsNodes: true, Nodes: []raft.NodeID{1, 2}}, 10},
-		"restart of one node":  {Fault{Span: newSpan(10, 15), RestartsNodes: true, Nodes: []raft.NodeID{1, 7}}, 1},
-		"node that stays down": {Fault{Span: newSpan(20, 23), RestartsNodes: true, Nodes: []raft.NodeID{1, 2}}, 1},
+		"cut":                     {Fault{Span: newSpan(20, 30)}, 1},
+		"delay of the leader":     {Fault{Span: newSpan(10, 18), DelaysMessages: true, Nodes: []raft.NodeID{1}}, 10},
+		"delay of a follower":     {Fault{Span: newSpan(10, 18), DelaysMessages: true, Nodes: []raft.NodeID{2}}, 1},
+		"delay of both followers": {Fault{Span: newSpan(10, 18), DelaysMessages: true, Nodes: []raft.NodeID{2, 3}}, 10},
+		"earlier delay":           {Fault{Span: newSpan(10, 14), DelaysMessages: true, Nodes: []raft.NodeID{1}}, 1},
+		"restart":                 {Fault{Span: newSpan(10, 15), RestartsNodes: true, Nodes: []raft.NodeID{1, 2}}, 10},
+		"restart of one node":     {Fault{Span: newSpan(10, 15), RestartsNodes: true, Nodes: []raft.NodeID{1, 7}}, 1},
+		"node that stays down":    {Fault{Span: newSpan(20, 23), RestartsNodes: true, Nodes: []raft.NodeID{1, 2}}, 1},
 	} {
 		test.fault.Shards = []int{0}
-		run := &Run{ElectionTimeout: time.Second, MaxElectionTimeout: 10 * time.Second, Shards: []Shard{{Nodes: []Node{{ID: 1}, {ID: 2}}}}, Faults: []Fault{test.fault}}
+		shard := Shard{Nodes: []Node{{ID: 1}, {ID: 2}, {ID: 3}}, ServingIntervals: []ServingInterval{{Span: newSpan(0, 20), Node: 1}}}
+		run := &Run{ElectionTimeout: time.Second, MaxElectionTimeout: 10 * time.Second, HasServingIntervals: true, Shards: []Shard{shard}, Faults: []Fault{test.fault}}
 		checker := shardChecker{report: &Report{Run: run}}
 		require.Equal(t, time.Duration(test.expectedSeconds)*time.Second, checker.findElectionTimeout(newSpan(20, 25)), name)
 	}

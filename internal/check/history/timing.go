@@ -156,28 +156,40 @@ func (c *shardChecker) checkLongGap(gap Span) {
 	}
 }
 
-// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises are long while messages are delayed
-// and for a few seconds afterward. A restarted node assumes the longest promise, which matters only if another node has a fault too.
+// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises are long while the messages of a leader, or
+// those of every majority, are delayed, and for a few seconds afterward. A restarted node assumes the longest promise, which matters
+// only if another node has a fault too.
 func (c *shardChecker) findElectionTimeout(gap Span) time.Duration {
 	run := c.report.Run
 	isPossibleCause := func(start, end time.Duration) bool {
 		return start <= gap.Start+2*run.ElectionTimeout && gap.Start <= end
 	}
-	hasDelay, hasRestart, faultyNodes := false, false, map[raft.NodeID]bool{}
+	shard := &run.Shards[c.shard]
+	hasDelay, hasDelayedLeader, hasRestart, faultyNodes := false, false, false, map[raft.NodeID]bool{}
 	for _, fault := range run.Faults {
 		if !fault.affectsShard(c.shard) {
 			continue
 		}
 		isRestart := fault.RestartsNodes && isPossibleCause(fault.End, fault.End+run.MaxElectionTimeout)
-		hasRestart, hasDelay = hasRestart || isRestart, hasDelay || fault.DelaysMessages && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout)
-		for _, node := range run.Shards[c.shard].Nodes {
-			if slices.Contains(fault.Nodes, node.ID) && (isRestart || isPossibleCause(fault.Start, fault.End)) {
+		isDelay := fault.DelaysMessages && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout)
+		hasRestart, hasDelay = hasRestart || isRestart, hasDelay || isDelay
+		for _, node := range shard.Nodes {
+			if slices.Contains(fault.Nodes, node.ID) && (isRestart || isDelay || isPossibleCause(fault.Start, fault.End)) {
 				faultyNodes[node.ID] = true
+				hasDelayedLeader = hasDelayedLeader || isDelay && c.mayHaveLed(node.ID, Span{fault.Start, gap.End + run.ElectionTimeout})
 			}
 		}
 	}
-	if hasDelay || hasRestart && len(faultyNodes) > 1 {
+	if hasDelayedLeader || hasDelay && 2*len(faultyNodes) >= len(shard.Nodes) || hasRestart && len(faultyNodes) > 1 {
 		return max(run.ElectionTimeout, run.MaxElectionTimeout)
 	}
 	return run.ElectionTimeout
+}
+
+// mayHaveLed is false if the run has serving intervals, and none of node overlaps span.
+func (c *shardChecker) mayHaveLed(node raft.NodeID, span Span) bool {
+	run := c.report.Run
+	return !run.HasServingIntervals || slices.ContainsFunc(run.Shards[c.shard].ServingIntervals, func(interval ServingInterval) bool {
+		return interval.Node == node && interval.Start <= span.End && span.Start <= interval.End
+	})
 }

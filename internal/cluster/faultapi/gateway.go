@@ -11,6 +11,8 @@ type GatewayFaults struct {
 	// IsCut silently stops all traffic with clients and nodes.
 	IsCut   bool          `json:"is_cut,omitzero"`
 	LoopLag time.Duration `json:"loop_lag_ns,omitzero"`
+	// IsClockStopped stops the clocks with which the gateway checks the leases of its machine's leaders.
+	IsClockStopped bool `json:"is_clock_stopped,omitzero"`
 }
 
 // Validate returns an error if a value is out of range.

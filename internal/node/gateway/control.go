@@ -25,6 +25,7 @@ func (g *gateway) serveSupervisor(ctx context.Context) {
 		for _, w := range g.workers {
 			if w.loop.Call(ctx, func() {
 				w.loop.SetClientsCut(faults.IsCut)
+				w.backend.local.clock.setStopped(faults.IsClockStopped)
 				w.loopLag, report = faults.LoopLag, g.newReport(w)
 				usersDigests = append(usersDigests, w.server.GetUsersDigest())
 			}) != nil {
@@ -66,5 +67,6 @@ func (g *gateway) newReport(w *worker) adminapi.GatewayReport {
 		"connected_clients": uint64(connections.ConnectedClients), "refused_connections": connections.RefusedConnections,
 		"answered_reads": requests.answeredReads, "answered_writes": requests.answeredWrites,
 		"refused_requests": requests.refusedRequests, "uncertain_writes": requests.uncertainWrites, "retries": requests.retries,
+		"shared_reads": requests.sharedReads,
 	}}
 }

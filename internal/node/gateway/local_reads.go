@@ -17,6 +17,7 @@ const heldReadInterval = 50 * time.Microsecond
 
 // localReads answers the reads of one worker's clients and read links from the memory of the machine's leaders.
 type localReads struct {
+	clock         readClock
 	queue         *sharedread.Queue[readWaiter]
 	tablesByShard map[int]*localTable
 	tablesByToken map[readlink.ProcessToken]*localTable
@@ -55,10 +56,8 @@ type incomingLink struct {
 
 func newLocalReads() *localReads {
 	l := &localReads{tablesByShard: map[int]*localTable{}, tablesByToken: map[readlink.ProcessToken]*localTable{}}
-	detector := clock.NewWallStepDetector()
-	l.queue = sharedread.NewQueue(sharedread.Options[readWaiter]{
-		Clock: clock.System{}, IsClockRunning: func() bool { return !detector.DetectStep() && clock.System{}.IsRunning() }, FinishRequest: l.finishRead,
-	})
+	l.clock.detector = clock.NewWallStepDetector()
+	l.queue = sharedread.NewQueue(sharedread.Options[readWaiter]{Clock: &l.clock, IsClockRunning: l.clock.isRunning, FinishRequest: l.finishRead})
 	return l
 }
 
