@@ -21,6 +21,7 @@ import (
 
 const (
 	releasedBinaryVariable = "LEASEKV_RELEASED_BINARY"
+	fourthReleaseVariable  = "LEASEKV_FOURTH_RELEASE_BINARY"
 	shardCount             = 2
 )
 
@@ -39,9 +40,13 @@ func getBinaries(t *testing.T, variable string) (released, current binaryPath) {
 	return binaryPath(path), binaryPath(testcluster.GetBinary(t))
 }
 
-// runForEachRelease runs test with the builds of 0.1.0, 0.2.0 and the previous release.
+// runForEachRelease runs test with the builds of 0.1.0 to 0.4.0.
 func runForEachRelease(t *testing.T, test func(t *testing.T, released, current binaryPath)) {
-	for _, variable := range []string{"LEASEKV_FIRST_RELEASE_BINARY", "LEASEKV_SECOND_RELEASE_BINARY", releasedBinaryVariable} {
+	runForReleases(t, test, "LEASEKV_FIRST_RELEASE_BINARY", "LEASEKV_SECOND_RELEASE_BINARY", releasedBinaryVariable, fourthReleaseVariable)
+}
+
+func runForReleases(t *testing.T, test func(t *testing.T, released, current binaryPath), variables ...string) {
+	for _, variable := range variables {
 		t.Run(variable, func(t *testing.T) {
 			released, current := getBinaries(t, variable)
 			test(t, released, current)

@@ -1,5 +1,5 @@
 // Package upgrade runs an earlier release and this checkout together, as real processes.
-// Its tests are skipped unless LEASEKV_RELEASED_BINARY names the binary of that release.
+// Its tests are skipped unless LEASEKV_RELEASED_BINARY names the binary of 0.3.0, and LEASEKV_FOURTH_RELEASE_BINARY that of 0.4.0.
 package upgrade
 
 import (
@@ -79,7 +79,11 @@ func requireReleasedBackupFailure(c *cluster, released binaryPath) {
 }
 
 func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
-	released, current := getBinaries(t, releasedBinaryVariable)
+	runForReleases(t, upgradeUnderLoadAndFaults, releasedBinaryVariable, fourthReleaseVariable)
+}
+
+func upgradeUnderLoadAndFaults(t *testing.T, released, current binaryPath) {
+	t.Parallel()
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
 	releasedFeatureVersion := c.waitForSupportedFeatureVersion()
@@ -101,7 +105,9 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 
 	upgradeMachine(c, machineNames[lastIndex], current)
 	c.waitForNewestFeatureVersion()
-	requireReleasedBackupFailure(c, released)
+	if releasedFeatureVersion < raft.FeatureVersionPayments {
+		requireReleasedBackupFailure(c, released)
+	}
 	injectFaults(c, current, machineNames[0], machineNames[1])
 	c.transferLeaders(released, machineNames[1])
 	crashMachines(c, machineNames...)
@@ -112,7 +118,10 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 
 // The supervisors keep running the released build, and start nodes from the installed binary.
 func TestUpgradeByRestartCommand(t *testing.T) {
-	released, current := getBinaries(t, releasedBinaryVariable)
+	runForReleases(t, upgradeByRestartCommand, releasedBinaryVariable, fourthReleaseVariable)
+}
+
+func upgradeByRestartCommand(t *testing.T, released, current binaryPath) {
 	for name, operatorBinary := range map[string]binaryPath{"released CLI": released, "current CLI": current} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, released)
