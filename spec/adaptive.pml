@@ -101,21 +101,24 @@ inline advanceRealTime() {
 	:: d_step { releasedRound < round && round <= sentRound && !hasSuccessor -> handleAppend(round) } \
 	:: d_step { max(releasedRound, confirmedRound) < round && round <= sentRound && rounds[round].isAcknowledged -> confirmedRound = round }
 
-#if MAX_ROUND != 3
-#error "runShard lists 3 rounds"
+#if MAX_ROUND < 2 || MAX_ROUND > 3
+#error "runShard lists 2 or 3 rounds"
 #endif
 
 active proctype runShard() {
 	do
 	:: d_step { sentRound < MAX_ROUND -> sendRound(SHORT_PROMISE) }
 	:: d_step { sentRound < MAX_ROUND -> sendRound(LONG_PROMISE) }
-	exchangeRound(1) exchangeRound(2) exchangeRound(3)
+	exchangeRound(1) exchangeRound(2)
+#if MAX_ROUND == 3
+	exchangeRound(3)
+#endif
 	/* The leader releases, and wins the next term. */
 	:: d_step { !hasSuccessor -> releasedRound = sentRound; confirmedRound = 0; promiseTimer = 0 }
 
-	:: d_step { processNonce == 1 -> restartFollower() }
+	:: d_step { processNonce <= MAX_RESTARTS -> restartFollower() }
 	/* rollback.pml covers an image without a promise. */
-	:: d_step { processNonce == 1 && imageDuration > 0 -> storedDuration = imageDuration; restartFollower() }
+	:: d_step { processNonce <= MAX_RESTARTS && imageDuration > 0 -> storedDuration = imageDuration; restartFollower() }
 	:: d_step { promiseTimer == 0 -> hasSuccessor = true }
 
 	:: d_step { probeRound == 0 -> probeRound = sentRound + 1 }

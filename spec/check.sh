@@ -12,7 +12,8 @@ declare -A sizes=(
   [lease/small]="-DMAX_TERM=2 -DMAX_ROUND=1 -DPROMISE_TICKS=3"
   [lease/two-rounds]="-DMAX_TERM=2 -DMAX_ROUND=2 -DPROMISE_TICKS=3"
   [lease/three-terms]="-DMAX_TERM=3 -DMAX_ROUND=1 -DPROMISE_TICKS=2"
-  [adaptive/three-rounds]="-DMAX_ROUND=3"
+  [adaptive/three-rounds]="-DMAX_ROUND=3 -DMAX_RESTARTS=1"
+  [adaptive/two-restarts]="-DMAX_ROUND=2 -DMAX_RESTARTS=2"
   [rollback/small]="-DMAX_TERM=2 -DMAX_INDEX=2"
   [rollback/conflicts]="-DMAX_TERM=3 -DMAX_INDEX=1 -DHAS_COMMIT_INDEXES=true"
   [rollback/two-entry-conflicts]="-DMAX_TERM=2 -DMAX_INDEX=2 -DHAS_COMMIT_INDEXES=true"
@@ -46,6 +47,7 @@ cases=(
   "leaderless/changes"
   "leaderless/five-nodes"
   "lease/small"
+  "adaptive/two-restarts"
 
   "lease/small EXPECT_HANDOVER hasFirstLeaderServed"
   "lease/small LEASE_FROM_ACK servingCount"
@@ -59,6 +61,7 @@ cases=(
   "adaptive/three-rounds WINDOW_UNCHECKED isTimedReadCurrent"
   "adaptive/three-rounds DELAYED_APPEND_SHORTENS promiseCoversLease"
   "adaptive/three-rounds NONCE_UNCHECKED promiseCoversLease"
+  "adaptive/two-restarts SHORT_PROMISE_STORED promiseCoversLease"
   "adaptive/three-rounds ROUND_KEEPS_OWN_PROMISE promiseCoversLease"
   "adaptive/three-rounds SHORT_PROMISE_STORED promiseCoversLease"
 

@@ -17,6 +17,8 @@ import (
 // exitViolation is the exit status of a script that has seen its bug.
 const exitViolation = 1
 
+const maxSetupAttemptCount = 4
+
 type knownIssue struct {
 	// script names a file of testdata, and variant one of its scenarios.
 	script, variant string
@@ -30,26 +32,19 @@ func TestKnownIssuesStillFail(t *testing.T) {
 	if os.Getenv("LEASEKV_TEST_KNOWN_ISSUES") == "" {
 		t.Skip("set LEASEKV_TEST_KNOWN_ISSUES=1")
 	}
-	sourceDirectory, err := filepath.Abs("../..")
-	require.NoError(t, err)
 	for _, issue := range knownIssues {
 		t.Run(issue.script+"/"+issue.variant, func(t *testing.T) {
 			t.Parallel()
-			const maxNodeCount = 16
-			// Some scripts mount file systems, which a private mount namespace confines.
-			command := exec.Command("unshare", "--mount", "python3", "-B", filepath.Join("testdata", issue.script+".py"),
-				testcluster.GetBinary(t), strconv.Itoa(testcluster.ReservePorts(t, maxNodeCount)), "--variant", issue.variant)
-			command.Env = append(command.Environ(), "LEASEKV_SOURCE="+sourceDirectory, testcluster.FormatStateVariable(t))
-			if issue.lacksIdentityFile {
-				command.Env = append(command.Env, "LEASEKV_IDENTITY_DIR=none")
+			output, exitCode := runScript(t, issue)
+			// A race can also disturb the setup, but a script that never sets up shows nothing.
+			for attemptCount := 1; issue.isRace && exitCode > exitViolation && attemptCount < maxSetupAttemptCount; attemptCount++ {
+				output, exitCode = runScript(t, issue)
 			}
-			output, err := command.CombinedOutput()
-			require.NotNil(t, command.ProcessState, "start the script: %v", err)
-			// The interpreter also exits with status 1 after an error, but then prints no result line.
-			require.Regexp(t, `(?m)^(FAIL|PASS|SETUP-FAILURE) `+issue.script, string(output))
 			switch {
-			case command.ProcessState.ExitCode() == exitViolation:
+			case exitCode == exitViolation:
 				t.Logf("expected failure:\n%s", output)
+			case exitCode != 0:
+				t.Errorf("the script could not be set up:\n%s", output)
 			case issue.isRace:
 				t.Skipf("this run missed the trigger:\n%s", output)
 			default:
@@ -57,4 +52,22 @@ func TestKnownIssuesStillFail(t *testing.T) {
 			}
 		})
 	}
+}
+
+func runScript(t *testing.T, issue knownIssue) (output []byte, exitCode int) {
+	const maxNodeCount = 16
+	sourceDirectory, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	// Some scripts mount file systems, which a private mount namespace confines.
+	command := exec.Command("unshare", "--mount", "python3", "-B", filepath.Join("testdata", issue.script+".py"),
+		testcluster.GetBinary(t), strconv.Itoa(testcluster.ReservePorts(t, maxNodeCount)), "--variant", issue.variant)
+	command.Env = append(command.Environ(), "LEASEKV_SOURCE="+sourceDirectory, testcluster.FormatStateVariable(t))
+	if issue.lacksIdentityFile {
+		command.Env = append(command.Env, "LEASEKV_IDENTITY_DIR=none")
+	}
+	output, err = command.CombinedOutput()
+	require.NotNil(t, command.ProcessState, "start the script: %v", err)
+	// The interpreter also exits with status 1 after an error, but then prints no result line.
+	require.Regexp(t, `(?m)^(FAIL|PASS|SETUP-FAILURE) `+issue.script, string(output))
+	return output, command.ProcessState.ExitCode()
 }

@@ -105,7 +105,7 @@ func forEachServer(t *testing.T, test func(t *testing.T, seed uint64, exchange f
 func TestRandomCommandsMatchValkey(t *testing.T) {
 	forEachServer(t, func(t *testing.T, seed uint64, exchange func(...[]string) (expected, actual []string)) {
 		random, prefixCounts := rand.New(rand.NewPCG(seed, 1)), map[string]int{}
-		for range 300 {
+		for range 600 {
 			commands := drawPipeline(random)
 			expected, actual := exchange(commands...)
 			for index := range commands {

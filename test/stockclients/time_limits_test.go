@@ -41,7 +41,7 @@ func TestTimeLimitOfDebitsWithTheFastProfile(t *testing.T) {
 	libraries := findInstalledLibraries(t)
 	for name, inject := range nodeFaults {
 		t.Run(name, func(t *testing.T) {
-			cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: outageMachineCount})
+			cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: outageMachineCount, Profile: topology.ProfileFast})
 			cards := createCards(t, cluster, 1)
 			callers, leader := openCallers(t, libraries, cluster, cards), []topology.Node{cluster.WaitForLeader(0)}
 			var tasks sync.WaitGroup

@@ -17,7 +17,11 @@ func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*
 }
 
 func runOnConvergedShard(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
-	for _, options := range serviceModes {
+	runOnConvergedShardWith(t, serviceModes, adjustSettings, scenario)
+}
+
+func runOnConvergedShardWith(t *testing.T, modes []Options, adjustSettings func(*settings), scenario func(*divergence)) {
+	for _, options := range modes {
 		for seed := range uint64(30) {
 			settings := drawSettings(seed)
 			adjustSettings(&settings)
@@ -28,7 +32,7 @@ func runOnConvergedShard(t *testing.T, adjustSettings func(*settings), scenario 
 				scenario(newDivergence(c))
 			})
 			c.closeNodes()
-			require.Nil(t, violation, "UsesService=%t", options.UsesService)
+			require.Nil(t, violation, "%+v", options)
 		}
 	}
 }

@@ -25,7 +25,8 @@ func TestSteppedClockIsFaultyUntilLeaderReceivesItsReading(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			maxFastCount := 0
-			runOnConvergedShard(t, func(s *settings) {
+			// With sequencing, stepClocks runs the shard, so the leader always receives the reading.
+			runOnConvergedShardWith(t, []Options{{}, {UsesService: true}}, func(s *settings) {
 				s.NodeCount, s.IsQuorumRead, s.ChangesMembership, s.PreferredLeader = test.nodeCount, true, false, raft.None
 			}, func(d *divergence) {
 				generator := newFaultGenerator(d.cluster)

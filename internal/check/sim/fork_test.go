@@ -50,8 +50,8 @@ var forkScenarios = map[string]forkScenario{
 	"batch reports under steady writes": {3, (*fork).reportBatchesUnderLoad, []string{"report-omits-shared-log"}},
 }
 
-// serviceModes holds the options of a run without and with machine services.
-var serviceModes = []Options{{}, {UsesService: true}}
+// serviceModes holds the options of a run without machine services, with them, and with sequencing.
+var serviceModes = []Options{{}, {UsesService: true}, {UsesService: true, UsesSequencing: true}}
 
 // findViolation returns the first violation of the scenario's seeds in serviceModes, or nil.
 func (s forkScenario) findViolation() *Violation { return s.findViolationWith(serviceModes...) }
@@ -60,7 +60,7 @@ func (s forkScenario) findViolationWith(modes ...Options) *Violation {
 	for _, options := range modes {
 		for seed := range uint64(forkSeedCount) {
 			if violation := s.runSeed(seed, options); violation != nil {
-				violation.Detail += fmt.Sprintf("\nUsesService=%t", options.UsesService)
+				violation.Detail += fmt.Sprintf("\n%+v", options)
 				return violation
 			}
 		}

@@ -11,7 +11,7 @@ func TestIdentityFilesStopForeignAndReplacedDirectories(t *testing.T) {
 	for _, options := range serviceModes {
 		for seed := range uint64(60) {
 			c := newCluster(seed, drawSettings(seed), options)
-			require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(identityScenarios[int(seed)%len(identityScenarios)]) }), "UsesService=%t", options.UsesService)
+			require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(identityScenarios[int(seed)%len(identityScenarios)]) }), "%+v", options)
 		}
 	}
 }

@@ -28,6 +28,7 @@ func TestMovesKeepPromises(t *testing.T) {
 		{"nodes", MoveOptions{}, 1, 20, append(nodePaths, getStepPath(kv.StepEffects))},
 		{"adaptive", MoveOptions{}, FirstAdaptiveSeed, 6, nodePaths},
 		{"services", MoveOptions{Options: Options{UsesService: true}}, 1, 5, nodePaths},
+		{"sequencing", MoveOptions{Options: Options{UsesService: true, UsesSequencing: true}}, 1, 5, nodePaths},
 	} {
 		t.Run(sweep.name, func(t *testing.T) {
 			t.Parallel()

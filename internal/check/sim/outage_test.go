@@ -27,7 +27,7 @@ var outageCases = map[string]struct {
 func runOutages(t *testing.T, check func(t *testing.T, c *cluster, substitute *node)) {
 	t.Parallel()
 	for _, options := range serviceModes {
-		t.Run(fmt.Sprint("service=", options.UsesService), func(t *testing.T) {
+		t.Run(fmt.Sprint("service=", options.UsesService, ",sequencing=", options.UsesSequencing), func(t *testing.T) {
 			t.Parallel()
 			runOutagesWith(t, options, check)
 		})

@@ -71,13 +71,14 @@ type Result struct {
 	Paths      map[Path]int
 }
 
-// firstMixedSeed is the seed of each range from which the even ones always have Options.UsesService.
-// Such a run takes several times as long, so the ranges of the tests choose for themselves.
+// firstMixedSeed is the seed of each range from which the even ones always have Options.UsesService, and
+// the multiples of four Options.UsesSequencing. Such a run takes several times as long, so the ranges of the tests choose for themselves.
 const firstMixedSeed = 5000
 
 // Run simulates seed: initialization, faults, a majority reconnecting, and full convergence.
 // Some seeds then lose their majority, start a new epoch, and repeat the last three phases.
 func Run(seed uint64, options Options) Result {
+	options.UsesSequencing = options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%4 == 0
 	options.UsesService = options.UsesService || options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%2 == 0
 	c := newCluster(seed, drawSettings(seed), options)
 	c.programs = drawProgramChecker(seed)

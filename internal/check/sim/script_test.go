@@ -198,7 +198,7 @@ func (s *script) createCluster(a arguments) {
 		configured.SegmentSize, configured.SnapshotLogSize = 4*vfs.BlockSize, 8*vfs.BlockSize
 		configured.RetainedLogSize, configured.SnapshotChunkSize = 1, 1
 	}
-	options := Options{UsesService: s.usesService}
+	options := Options{UsesService: s.usesService, UsesSequencing: s.usesService}
 	if *isTracing {
 		options.Trace = os.Stdout
 	}

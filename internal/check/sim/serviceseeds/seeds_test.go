@@ -31,5 +31,5 @@ func TestMachineServiceKeepsPromises(t *testing.T) {
 }
 
 func TestSequencingKeepsPromises(t *testing.T) {
-	checkSeeds(t, sim.Options{UsesSequencing: true}, "--sequencing", 150, sim.ListSequencingPaths())
+	checkSeeds(t, sim.Options{UsesSequencing: true}, "--sequencing", 600, sim.ListSequencingPaths())
 }
