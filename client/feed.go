@@ -49,6 +49,8 @@ type FeedBatch struct {
 	Cursor string
 	// CompleteTime, unless zero, is a local time: every write of the shard that was acknowledged before it precedes Cursor.
 	CompleteTime time.Time
+	// Raw is set only by FollowRawShardFeed.
+	Raw RawFeedStatus
 }
 
 // FeedEntry is an encoded record.
@@ -237,6 +239,10 @@ func (r *feedReader) readBatch(ctx context.Context, cursor string) (FeedBatch, e
 	for entries := reply.PopElement(); entries.Count > 0; {
 		entry := entries.PopElement()
 		batch.Entries = append(batch.Entries, FeedEntry{ID: string(entry.PopElement().Bytes), Data: entry.PopElement().Bytes})
+	}
+	if reply.Count >= 2 {
+		batch.Raw = RawFeedStatus{LogTime: time.Duration(reply.PopElement().Integer), EpochKey: uint64(reply.PopElement().Integer), ReplyTime: time.Now()}
+		batch.Raw.IsAbsent = batch.Raw.EpochKey == 0
 	}
 	return batch, nil
 }

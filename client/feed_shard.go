@@ -3,7 +3,19 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 )
+
+// RawFeedStatus describes the shard at the time of a read, for leasekv's archives. It is zero from a node of release 0.4.0.
+type RawFeedStatus struct {
+	// The shard had reached LogTime at ReplyTime, which is a local time.
+	LogTime   time.Duration
+	ReplyTime time.Time
+	// EpochKey changes with each restore and recover of the shard.
+	EpochKey uint64
+	// IsAbsent is true if the node knows the shard as starting or retired. Its knowledge may be outdated.
+	IsAbsent bool
+}
 
 // FollowRawShardFeed is FollowFeed for one shard, with the records in the internal format of leasekv's archives.
 // From FeedEnd, the first batch has the cursor of the end and no entries.

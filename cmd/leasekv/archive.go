@@ -161,6 +161,7 @@ func newArchiveFeedCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			fmt.Fprintf(command.ErrOrStderr(), "the changes are complete up to %v\n", selection.CompleteTime)
 			return output.Flush()
 		},
 	}

@@ -183,13 +183,15 @@ func TestGapSeparatesRestorableTimes(t *testing.T) {
 	require.Equal(t, "before", string(restored.executeCommands("GET a").Bytes))
 	require.Contains(t, testcluster.RequireFailure(t, restored.buildArguments("archive")...), "use a new location")
 
-	// The first write after a restore begins a history.
+	// The first write after a restore leaves no gap.
 	restored.archiveFlags = []string{"--archive", t.TempDir()}
 	archiver = restored.startArchiver()
 	restored.executeCommands("SET b 1")
-	restored.waitUntilArchived()
+	_, output = restored.waitUntilArchived()
+	require.Equal(t, 1, strings.Count(output, "restorable from"), output)
 	exportPath = filepath.Join(t.TempDir(), "keys.csv")
 	testcluster.RequireSuccess(t, append([]string{"export", "--time", "latest", "--output", exportPath}, restored.archiveFlags...)...)
 	exported, _ = os.ReadFile(exportPath)
-	testcluster.RequireSubstrings(t, string(exported)+archiver.GetOutput(), "\na,before,", "\nb,1,", "new history")
+	testcluster.RequireSubstrings(t, string(exported), "\na,before,", "\nb,1,")
+	require.NotContains(t, archiver.GetOutput(), "gap")
 }

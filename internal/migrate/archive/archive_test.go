@@ -66,6 +66,8 @@ func TestExactlyTheReportedTimesAreRestored(t *testing.T) {
 			"base":     func(*rapid.T) { h.advanceTime(1); h.storeBases(h.now) },
 			"sync":     func(*rapid.T) { synchronize(0) },
 			"kill":     func(*rapid.T) { h.restartWriter() },
+			"orphan":   func(*rapid.T) { h.advanceTime(1); h.storeOrphanedBases() },
+			"epoch":    func(*rapid.T) { h.epochKey++ },
 			"expire": func(*rapid.T) {
 				requiredTime = max(requiredTime, h.now-20)
 				require.NoError(t, h.writer.deleteExpired(h.ctx, h.now-20))
@@ -78,7 +80,9 @@ func TestExactlyTheReportedTimesAreRestored(t *testing.T) {
 		require.Empty(t, report.Problems)
 		for _, target := range append(slices.Sorted(maps.Keys(expected)), testStartTime, h.now+1) {
 			if slices.ContainsFunc(report.Restorable, func(i Interval) bool { return i.First <= target && target <= i.Last }) {
-				h.requireRestored(target, expected[target])
+				if h.requireRestored(target, expected[target]); target >= requiredTime {
+					h.requireEachRecordOnce(target)
+				}
 				continue
 			}
 			require.True(t, target < requiredTime || target > h.now, "time %v is outside %v", target, report.Restorable)
@@ -137,6 +141,7 @@ func TestEveryDamageIsRefusedAndReported(t *testing.T) {
 		if isEncrypted {
 			h.enableEncryption()
 		}
+		h.setValue("b", "1") // Each shard then has one base.
 		h.writeSample()
 		names, _ := h.store.ListObjects(h.ctx, "", "")
 		requireRefusal := func(description string, targets ...Time) {
@@ -230,7 +235,10 @@ func TestRetentionDeletesOldObjectsAndLostBasesAreReplaced(t *testing.T) {
 	numbers, _ := h.listSegments(h.ctx, 1)
 	require.Equal(t, []uint64{3, 4, 5, 6}, numbers)
 
-	h.store.Clear()
+	names, _ := h.store.ListObjects(h.ctx, baseDirectory, "")
+	for _, name := range names {
+		h.store.Delete(name)
+	}
 	require.NoError(t, h.writer.forgetMissingBases(h.ctx))
 	h.synchronizeArchive(0)
 	h.requireRestored(Latest, h.getHashes())

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -25,6 +28,8 @@ const (
 	// maxBaseRetryInterval limits the snapshots that the nodes write while the store refuses bases.
 	maxBaseRetryInterval = 5 * time.Minute
 	retentionInterval    = time.Minute
+	// documentInterval is shorter than the replacement of a machine.
+	documentInterval = 2 * time.Second
 	// segmentTimeout limits one attempt to store a segment.
 	segmentTimeout = 20 * time.Second
 )
@@ -46,6 +51,8 @@ type Archiver struct {
 	writer    *writer
 	copySlots *semaphore.Weighted
 	startTime Time
+	// newestClient replaces Options.Client, whose machines may all have been replaced.
+	newestClient atomic.Pointer[adminclient.Client]
 }
 
 // NewArchiver continues or begins the archive. It refuses that of another incarnation.
@@ -65,14 +72,27 @@ func (a *Archiver) NewLagMetric() prometheus.Collector {
 // RunUntilDone archives until ctx ends, and then stores the buffered records. Once it has
 // stored one segment, it outlasts failures of the cluster and of the store.
 func (a *Archiver) RunUntilDone(ctx context.Context) error {
-	if err := a.flushSegment(ctx, false); err != nil {
+	err := a.flushSegment(ctx, false)
+	if errors.Is(err, syscall.ENOSPC) && a.deleteExpired(ctx) == nil {
+		err = a.flushSegment(ctx, false)
+	}
+	if err != nil {
 		return err
 	}
+	a.newestClient.Store(a.Client)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { a.followDocument(ctx); return nil })
 	group.Go(func() error { a.discoverShards(ctx, group); return nil })
 	group.Go(func() error { a.enforceRetention(ctx); return nil })
+	group.Go(func() error { a.watchForLosses(ctx); return nil })
 	group.Go(func() error { return a.writeSegments(ctx) })
 	return group.Wait()
+}
+
+func (a *Archiver) followDocument(ctx context.Context) {
+	for clock.SleepUntilDone(ctx, documentInterval) {
+		a.newestClient.Store(backup.FindNewestDocument(ctx, a.newestClient.Load()))
+	}
 }
 
 // discoverShards starts the work for each present and future shard.
@@ -134,11 +154,11 @@ func (a *Archiver) followShard(ctx context.Context, shard int) {
 		switch err := a.copyFeed(ctx, shard); {
 		case ctx.Err() != nil:
 			return
-		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory):
+		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory) || errors.Is(err, errNewEpoch):
 			a.Logger.Warn("the archive has a gap until the next base backup of the shard", "shard", shard, "cause", err)
 			fallthrough
 		case errors.Is(err, errNewShard):
-			for !a.writer.endChain(shard) && ctx.Err() == nil {
+			for !a.writer.endChain(shard, err) && ctx.Err() == nil {
 				clock.SleepUntilDone(ctx, pollInterval)
 			}
 		default:
@@ -189,7 +209,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 	}
 	defer file.Close()
 	options := a.Options.Options
-	options.Client = backup.FindNewestDocument(ctx, options.Client)
+	options.Client = backup.FindNewestDocument(ctx, a.newestClient.Load())
 	switch cluster, skipped := options.Client.GetCluster(), (baseID{shard: id.shard, time: getCurrentTime(), chainID: id.chainID}); {
 	case id.shard >= cluster.CountFeeds():
 		return errors.New("the configuration does not list the shard yet")
@@ -215,9 +235,20 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 
 func (a *Archiver) enforceRetention(ctx context.Context) {
 	for clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
-		err := a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention))
-		if err = errors.Join(err, a.writer.forgetMissingBases(ctx)); err != nil && ctx.Err() == nil {
+		if err := a.deleteExpired(ctx); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot delete expired objects, and will retry", "error", err)
+		}
+	}
+}
+
+func (a *Archiver) deleteExpired(ctx context.Context) error {
+	return a.writer.deleteExpired(ctx, getCurrentTime().addDuration(-a.Retention))
+}
+
+func (a *Archiver) watchForLosses(ctx context.Context) {
+	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
+		if err := errors.Join(a.writer.findLostSegments(ctx), a.writer.forgetMissingBases(ctx)); err != nil && ctx.Err() == nil {
+			a.Logger.Warn("the check for lost objects has failed", "error", err)
 		}
 	}
 }

@@ -27,3 +27,33 @@ func (a *Archive) readBaseHeader(ctx context.Context, id baseID) (*base, error) 
 	h, err := a.readObject(ctx, id.formatName(), nil)
 	return &base{id, h}, err
 }
+
+// confirmBase reads the segments after b until they decide findUnconfirmed.
+func (a *Archive) confirmBase(ctx context.Context, b *base) (isConfirmed bool, err error) {
+	index := newChainIndex(b.header.Source)
+	for number := b.firstSegment; ; number++ {
+		h, err := a.readObject(ctx, formatSegmentName(number), nil)
+		if err != nil {
+			if rest, listErr := a.listSegments(ctx, number); listErr == nil && len(rest) == 0 {
+				return false, nil
+			}
+		}
+		index.addSegment(segment{h, number, number, err}, nil)
+		if pending := findUnconfirmed(index.followBase(b, b.header.slots)); pending == nil {
+			return true, nil
+		} else if pending.hasEnded {
+			return false, pending.err
+		}
+	}
+}
+
+// findUnconfirmed takes the lineages of one base, and returns nil if its chain has reached its time. Any other base is ignored, unless damage
+// is the cause: its writer was killed right after storing it, or was the second one of the location.
+func findUnconfirmed(lineages []lineage) *lineage {
+	for index, l := range lineages {
+		if hasMoved := len(l.spans) > 0 && l.spans[0].last != 0; l.completeTime < l.base.time && !hasMoved {
+			return &lineages[index]
+		}
+	}
+	return nil
+}

@@ -76,7 +76,7 @@ func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
 		for _, event := range next.events {
 			if event.op == kv.OpSlotsOut {
 				c.releases = append(c.releases, release{event, c.completeTime})
-			} else {
+			} else if _, isRepeated := x.activations[event.moveID]; !isRepeated {
 				x.activations[event.moveID] = span{chain: c, first: event.number}
 			}
 		}

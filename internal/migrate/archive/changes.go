@@ -48,8 +48,8 @@ func (s *Selection) VisitChanges(ctx context.Context, startTime Time, visit func
 		b := cmp.Or(byChain[current.chain], &boundaries{timeBoundary{time: startTime}, timeBoundary{time: s.target}})
 		byChain[current.chain] = b
 		err := s.spools[current.chain].visitRecords(ctx, current.first, current.last, func(record *kv.FeedRecord, spooled *spooledSection) error {
-			isEarlier, startErr := b.start.isInPrefix(record, spooled.receiveTime)
-			isIncluded, endErr := b.end.isInPrefix(record, spooled.receiveTime)
+			isEarlier, startErr := b.start.isInPrefix(record, spooled)
+			isIncluded, endErr := b.end.isInPrefix(record, spooled)
 			if err := cmp.Or(startErr, endErr); err != nil || isEarlier || !isIncluded {
 				return err
 			}

@@ -67,6 +67,9 @@ func (a *Archive) CheckObjects(ctx context.Context) (*Report, error) {
 		if lineages[0].err == nil {
 			lineages = chains.followBase(b, b.header.slots)
 		}
+		if pending := findUnconfirmed(lineages); pending != nil && pending.err == nil {
+			continue
+		}
 		for _, l := range lineages {
 			report.addProblem(l.err)
 			groups = addLineage(groups, l)
@@ -83,7 +86,7 @@ func (a *Archive) CheckObjects(ctx context.Context) (*Report, error) {
 type slotGroup struct {
 	slots     slot.Set
 	intervals []Interval
-	// A restore uses the newest base up to its time, so an older one matters only until limit.
+	// A restore uses the newest confirmed base up to its time, so an older one matters only until limit.
 	limit Time
 }
 

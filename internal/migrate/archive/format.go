@@ -87,6 +87,13 @@ type section struct {
 	events []slotEvent
 	// arrivalNumber is that of the chain's last slots-in or slots-reset up to end, or 0.
 	arrivalNumber uint64
+	// epochKey changes with each restore and recover. It is 0 if no node has reported it.
+	epochKey uint64
+	// The shard had reached logTime at replyTime, by the writer's clock. Both may be 0.
+	logTime   raft.LogTime
+	replyTime Time
+	// absentTime is completeTime for a shard that is starting or retired. Only the lag uses it, because any node may say so, even an outdated one.
+	absentTime Time
 }
 
 type slotEvent struct {
@@ -122,6 +129,9 @@ var sectionFields = wire.TaggedFields[section]{
 	wire.NewUintField(6, maxSegmentSize, func(s *section) *int { return &s.size }),
 	wire.NewRepeatedField(7, func(s *section) *[]slotEvent { return &s.events }, eventFields),
 	wire.NewUintField(8, math.MaxUint64, func(s *section) *uint64 { return &s.arrivalNumber }),
+	wire.NewUintField(9, math.MaxUint64, func(s *section) *uint64 { return &s.epochKey }),
+	wire.NewUintField(10, math.MaxInt64, func(s *section) *raft.LogTime { return &s.logTime }),
+	wire.NewUintField(11, Latest-1, func(s *section) *Time { return &s.replyTime }),
 }
 
 var headerFields = wire.TaggedFields[header]{

@@ -48,6 +48,11 @@ func (m *memoryStore) OpenObject(_ context.Context, name string) (io.ReadCloser,
 	return nil, fs.ErrNotExist
 }
 
+func (m *memoryStore) CheckObject(ctx context.Context, name string) error {
+	_, err := m.OpenObject(ctx, name)
+	return err
+}
+
 func (m *memoryStore) ListObjects(_ context.Context, directory, startName string) (names []string, _ error) {
 	for key := range m.Range {
 		if name := key.(string); strings.HasPrefix(name, directory) && name > startName {
@@ -74,13 +79,16 @@ type harness struct {
 	// leaderSkew is added to the stamps of commands.
 	now, leaderSkew Time
 	feedCapacity    int64
+	// stoppedDuration is the wall time during which log time has stood still.
+	stoppedDuration Time
+	epochKey        uint64
 }
 
 func newHarness(t interface {
 	require.TestingT
 	Cleanup(func())
 }) *harness {
-	h := &harness{t: t, ctx: context.Background(), now: testStartTime, feedCapacity: kv.MinFeedCapacity}
+	h := &harness{t: t, ctx: context.Background(), now: testStartTime, feedCapacity: kv.MinFeedCapacity, epochKey: 1}
 	h.Store = &h.store
 	for shard := range h.states {
 		h.states[shard] = kv.NewSeededState(1)
@@ -99,14 +107,14 @@ func (h *harness) restartWriter() {
 func (h *harness) advanceTime(elapsed Time) {
 	h.now += elapsed
 	for _, state := range h.states {
-		state.AdvanceTime(raft.LogTime(h.now-testStartTime) * raft.LogTime(time.Millisecond))
+		state.AdvanceTime(raft.LogTime(h.now-testStartTime-h.stoppedDuration) * raft.LogTime(time.Millisecond))
 	}
 }
 
 func (h *harness) applyCommand(command *kv.Command) {
 	h.advanceTime(1)
 	state := h.states[testSlotMap.FindKeyShard(command.Keys[0])]
-	batch := state.AppendStamp(nil, kv.Stamp{WallTime: kv.WallTime(h.now + h.leaderSkew), FeedCapacity: h.feedCapacity, EpochKey: 1})
+	batch := state.AppendStamp(nil, kv.Stamp{WallTime: kv.WallTime(h.now + h.leaderSkew), FeedCapacity: h.feedCapacity, EpochKey: h.epochKey})
 	require.NoError(h.t, state.ApplyBatch(wire.AppendBytes(batch, kv.AppendCommand(nil, command)), new(kv.Result), nil))
 }
 
@@ -114,23 +122,33 @@ func (h *harness) setValue(key, value string) {
 	h.applyCommand(&kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte(key)}, Values: [][]byte{[]byte(value)}})
 }
 
+func (h *harness) readFeed(shard int) error {
+	state, now := h.states[shard], time.UnixMilli(int64(h.now))
+	batch := client.FeedBatch{
+		Shard: shard, Cursor: state.GetFeedEnd().String(), CompleteTime: now,
+		Raw: client.RawFeedStatus{LogTime: time.Duration(state.GetTime()), ReplyTime: now, EpochKey: h.epochKey},
+	}
+	if cursor, err := kv.ParseFeedID(h.writer.getCursor(shard)); err == nil {
+		err := state.ReadFeed(cursor, func(id kv.FeedID, encoded []byte) bool {
+			batch.Entries = append(batch.Entries, client.FeedEntry{ID: id.String(), Data: bytes.Clone(encoded)})
+			return true
+		})
+		if err != nil {
+			require.ErrorIs(h.t, err, kv.ErrFeedTrimmed)
+			return err
+		}
+	}
+	return h.writer.addBatch(batch)
+}
+
 // readFeeds returns the number of chains that have ended in a gap.
 func (h *harness) readFeeds() (gapCount int) {
-	for shard, state := range h.states {
-		batch := client.FeedBatch{Shard: shard, Cursor: state.GetFeedEnd().String(), CompleteTime: time.UnixMilli(int64(h.now))}
-		if cursor, err := kv.ParseFeedID(h.writer.getCursor(shard)); err == nil {
-			err := state.ReadFeed(cursor, func(_ kv.FeedID, encoded []byte) bool {
-				batch.Entries = append(batch.Entries, client.FeedEntry{Data: bytes.Clone(encoded)})
-				return true
-			})
-			if err != nil {
-				require.ErrorIs(h.t, err, kv.ErrFeedTrimmed)
-				for gapCount++; !h.writer.endChain(shard); {
-					h.flushSegment()
-				}
+	for shard := range h.states {
+		for err := h.readFeed(shard); err != nil; err = h.readFeed(shard) {
+			for gapCount++; !h.writer.endChain(shard, err); {
+				h.flushSegment()
 			}
 		}
-		require.NoError(h.t, h.writer.addBatch(batch))
 	}
 	return gapCount
 }

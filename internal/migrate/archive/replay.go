@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -14,27 +13,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-// timeBoundary divides the records of one shard into a prefix up to time, and the rest.
-type timeBoundary struct {
-	time Time
-	// laterTime is the highest time of a record after the prefix, or 0.
-	laterTime Time
-}
-
-// isInPrefix takes each record in order. receiveTime limits the effect of a leader's clock that is ahead.
-func (b *timeBoundary) isInPrefix(record *kv.FeedRecord, receiveTime Time) (bool, error) {
-	recordTime := min(Time(record.WallTime), receiveTime)
-	if recordTime > b.time {
-		b.laterTime = max(b.laterTime, recordTime)
-		return false, nil
-	}
-	if b.laterTime != 0 {
-		return false, fmt.Errorf("the time %v is ambiguous, because the leader's clock went back from %v to %v at record %v: choose a time outside that interval",
-			b.time, b.laterTime, recordTime, record.ID)
-	}
-	return true, nil
-}
 
 // readBase passes the two parts of b to consume.
 func (s *Selection) readBase(ctx context.Context, b *base, consume func(document []byte, shardFile io.Reader) error) error {
@@ -79,11 +57,15 @@ func (s *Selection) replayPart(ctx context.Context, partIndex int, state *kv.Sta
 	if err != nil {
 		return err
 	}
-	isWholeShard, lastTime, logTimeLimit := part.isWholeShard(), part.base.time, raft.LogTime(math.MaxInt64)
-	for index := 0; index < len(part.spans) && err == nil && logTimeLimit == math.MaxInt64; index++ {
-		current, boundary, timeOffset := part.spans[index], timeBoundary{time: s.target}, raft.LogTime(0)
-		expectedNumber := current.first
-		err = s.spools[current.chain].visitRecords(ctx, current.first, current.last, func(record *kv.FeedRecord, spooled *spooledSection) error {
+	return cmp.Or(s.replaySpans(ctx, part, state), state.CheckIntegrity())
+}
+
+func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.State) error {
+	isWholeShard, isTargetPassed := part.isWholeShard(), false
+	for index, current := range part.spans {
+		boundary, timeOffset, expectedNumber := timeBoundary{time: s.target}, raft.LogTime(0), current.first
+		logTime := s.logTimes[current.chain]
+		err := s.spools[current.chain].visitRecords(ctx, current.first, current.last, func(record *kv.FeedRecord, spooled *spooledSection) error {
 			if record.ID.Number != expectedNumber {
 				return fmt.Errorf("feed record %v does not have the expected number %d", record.ID, expectedNumber)
 			}
@@ -91,26 +73,31 @@ func (s *Selection) replayPart(ctx context.Context, partIndex int, state *kv.Sta
 			if expectedNumber++; index > 0 && record.ID.Number == current.first {
 				timeOffset = raft.LogTime(time.Duration(state.GetTime()-record.LogTime).Truncate(time.Millisecond) + time.Millisecond)
 			}
-			record.LogTime += timeOffset
-			if isIncluded, err := boundary.isInPrefix(record, spooled.receiveTime); !isIncluded {
-				logTimeLimit = min(logTimeLimit, record.LogTime)
+			isIncluded, err := boundary.isInPrefix(record, spooled)
+			if !isIncluded || record.ID.Number == current.last {
+				logTime = min(logTime, record.LogTime)
+			}
+			switch record.LogTime += timeOffset; {
+			case !isIncluded:
 				return err
-			}
-			switch lastTime = min(max(Time(record.WallTime), spooled.absenceTime), spooled.receiveTime); {
-			case !isWholeShard:
-				state.ApplySlotRecord(record, part.slots)
-			case state.IsFeedActive():
+			case isTargetPassed:
+				return fmt.Errorf("the time %v is ambiguous, because the slots %v moved between leaders whose clocks differ: choose an earlier or later time", s.target, part.slots)
+			case isWholeShard:
 				return state.ReplayFeedRecord(record)
-			default:
-				state.ApplyFeedRecord(record, nil)
 			}
+			state.ApplySlotRecord(record, part.slots)
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+		// Lifetimes also elapse while a shard is idle.
+		if !isTargetPassed {
+			state.AdvanceTime(logTime + timeOffset)
+		}
+		isTargetPassed = isTargetPassed || boundary.laterTime != 0
 	}
-	// Lifetimes also elapse while a shard is idle. The writer's clock bounds lastTime, so a leader's slow clock cannot expire the request IDs.
-	idleDuration := time.Duration(max(0, s.getStateTime(partIndex)-lastTime)) * time.Millisecond
-	state.AdvanceTime(min(state.GetTime().AddDuration(idleDuration), logTimeLimit))
-	return cmp.Or(err, state.CheckIntegrity())
+	return nil
 }
 
 // WriteBackup replays the shards in parallel, and writes their states as a temporary backup to the empty directory.

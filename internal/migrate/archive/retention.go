@@ -10,23 +10,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
-// forgetMissingBases makes a base due for each shard whose last one has disappeared, as with an unmounted volume.
-func (w *writer) forgetMissingBases(ctx context.Context) error {
-	w.mutex.Lock()
-	expected := maps.Clone(w.lastBases)
-	w.mutex.Unlock()
-	actual, err := w.listBases(ctx)
-	if err != nil {
-		return err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	maps.DeleteFunc(w.lastBases, func(shard int, id baseID) bool {
-		return id == expected[shard] && !slices.Contains(actual[shard], id) && id.firstSegment > 0
-	})
-	return nil
-}
-
 // deleteExpired deletes the objects that no restore to oldestTime or later needs. Bases go
 // first, so that an interruption leaves none without its segments.
 func (w *writer) deleteExpired(ctx context.Context, oldestTime Time) error {
@@ -35,7 +18,7 @@ func (w *writer) deleteExpired(ctx context.Context, oldestTime Time) error {
 		return err
 	}
 	var expired []baseID
-	// These slots have yet to get a base, a second base, and one up to oldestTime.
+	// These slots have yet to get a base, a second base, and a confirmed one up to oldestTime.
 	lackingFirst, lackingSecond, lackingOldest := slot.NewFullSet(), slot.NewFullSet(), slot.NewFullSet()
 	firstNeeded := w.getFirstPlannedSegment()
 	for _, id := range ids {
@@ -49,15 +32,24 @@ func (w *writer) deleteExpired(ctx context.Context, oldestTime Time) error {
 			continue
 		}
 		lackingSecond, lackingFirst = lackingSecond.ComputeDifference(h.slots.ComputeDifference(lackingFirst)), lackingFirst.ComputeDifference(h.slots)
-		if firstNeeded = min(firstNeeded, id.firstSegment); id.time <= oldestTime {
-			lackingOldest = lackingOldest.ComputeDifference(h.slots)
+		if firstNeeded = min(firstNeeded, id.firstSegment); id.time > oldestTime || !h.slots.Intersects(lackingOldest) {
+			continue
 		}
+		// After an error, the older base stays as well.
+		if isConfirmed, _ := w.confirmedBases.Load(id); isConfirmed == nil {
+			if isConfirmed, _ := w.confirmBase(ctx, &base{id, h}); !isConfirmed {
+				continue
+			}
+			w.confirmedBases.Store(id, true)
+		}
+		lackingOldest = lackingOldest.ComputeDifference(h.slots)
 	}
 	for _, id := range slices.Backward(expired) {
 		if err := w.Store.DeleteObject(ctx, id.formatName()); err != nil {
 			return err
 		}
 		w.baseHeaders.Delete(id)
+		w.confirmedBases.Delete(id)
 	}
 	if len(expired) == 0 {
 		return nil

@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-// commitMargin is how far the feed is read beyond the target, for the writes that were proposed before it and committed later.
-const commitMargin = 2 * time.Second
 
 // Selection holds a base for each slot, and local copies of the records that follow it. Call Close to free those.
 type Selection struct {
@@ -26,12 +24,14 @@ type Selection struct {
 	parts  []lineage
 	spools map[*chain]*spool
 	index  *chainIndex
+	// logTimes holds a log time that the shard of each chain had reached at target.
+	logTimes map[*chain]raft.LogTime
 }
 
 // SelectInterval verifies that the archive has no gap in interval, and copies the records that
 // lead up to its end to temporary files in workDirectory.
 func (a *Archive) SelectInterval(ctx context.Context, interval Interval, workDirectory string) (*Selection, error) {
-	s := &Selection{archive: a, target: interval.Last, CompleteTime: interval.Last, spools: map[*chain]*spool{}}
+	s := &Selection{archive: a, target: interval.Last, CompleteTime: interval.Last, spools: map[*chain]*spool{}, logTimes: map[*chain]raft.LogTime{}}
 	roots, err := s.selectBases(ctx, interval.First)
 	if err == nil {
 		err = s.spoolSegments(ctx, roots, workDirectory)
@@ -72,8 +72,8 @@ func (s *Selection) selectBases(ctx context.Context, limit Time) (roots []lineag
 		s.Source = cmp.Or(s.Source, b.header.Source)
 		slots := missing.ComputeIntersection(b.header.slots)
 		isUsable := len(slots) > 0
-		if err = b.header.checkSource(s.Source); err == nil && isUsable && limit == Latest {
-			isUsable, err = s.isConfirmed(ctx, b, slots)
+		if err = b.header.checkSource(s.Source); err == nil && isUsable {
+			isUsable, err = s.archive.confirmBase(ctx, b)
 		}
 		if err != nil {
 			return nil, err
@@ -88,26 +88,6 @@ func (s *Selection) selectBases(ctx context.Context, limit Time) (roots []lineag
 	return nil, fmt.Errorf("the slots %v have no base backup up to the time %v that an archived feed follows", missing, limit)
 }
 
-// isConfirmed is false if the chain of b ended before a segment confirmed it, as when the writer is killed right after storing it.
-func (s *Selection) isConfirmed(ctx context.Context, b *base, slots slot.Set) (bool, error) {
-	index := newChainIndex(s.Source)
-	for number := b.firstSegment; ; number++ {
-		h, err := s.archive.readObject(ctx, formatSegmentName(number), nil)
-		if err != nil {
-			if rest, listErr := s.archive.listSegments(ctx, number); listErr == nil && len(rest) == 0 {
-				return false, nil
-			}
-		}
-		index.addSegment(segment{h, number, number, err}, nil)
-		pending := slices.DeleteFunc(index.followBase(b, slots), func(l lineage) bool { return l.completeTime >= b.time || len(l.spans) > 0 && l.spans[0].last != 0 })
-		if len(pending) == 0 {
-			return true, nil
-		} else if pending[0].hasEnded {
-			return false, pending[0].err
-		}
-	}
-}
-
 func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, workDirectory string) error {
 	firstSegments, first := map[uint64]uint64{}, roots[0].base.firstSegment // The map is by chain ID.
 	for _, root := range roots {
@@ -119,10 +99,13 @@ func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, workDire
 		return err
 	}
 	s.index = newChainIndex(s.Source)
-	endTime := s.target.addDuration(commitMargin)
 	readSections := func(h *header, stored io.Reader) error { return h.readSections(stored, s.archive.Identities) }
 	for next := range s.archive.readSegments(ctx, first, numbers, readSections) {
 		s.index.addSegment(next, func(c *chain, part *section) {
+			// Log time can stop, but never runs faster than wall time.
+			if excess := max(part.replyTime-s.target, 0); excess <= Time(time.Duration(part.logTime).Milliseconds()) {
+				s.logTimes[c] = max(s.logTimes[c], part.logTime.AddDuration(-time.Duration(excess)*time.Millisecond))
+			}
 			firstNeeded, hasBase := firstSegments[c.id]
 			if err != nil || part.start == part.end {
 				return
@@ -138,10 +121,10 @@ func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, workDire
 		if err != nil {
 			return fmt.Errorf("--work-dir: %w", err)
 		}
-		if next.err == nil && next.time < endTime {
+		if next.err == nil && next.time < s.target {
 			continue
 		}
-		if s.followRoots(roots); !slices.ContainsFunc(s.parts, func(l lineage) bool { return !l.hasEnded && l.completeTime < endTime }) {
+		if s.followRoots(roots); !slices.ContainsFunc(s.parts, func(l lineage) bool { return !l.hasEnded && l.completeTime < s.target }) {
 			break
 		}
 	}

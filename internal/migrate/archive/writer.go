@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // maxPendingSize is the size of the buffered records from which no more are accepted.
@@ -23,6 +25,7 @@ const maxPendingSize = 64 << 20
 
 var (
 	errNewHistory  = errors.New("the feed has begun a new history")
+	errNewEpoch    = errors.New("the shard was restored, recovered or created again")
 	errNewShard    = errors.New("a new shard has the number of a retired one")
 	errBufferFull  = errors.New("the buffer of the next segment is full")
 	errOtherWriter = errors.New("another process writes to this archive")
@@ -32,8 +35,8 @@ var (
 type writer struct {
 	*Archive
 	source Source
-	// baseHeaders maps a baseID to its *header.
-	baseHeaders sync.Map
+	// baseHeaders maps a baseID to its *header, and confirmedBases has those that confirmBase has accepted.
+	baseHeaders, confirmedBases sync.Map
 
 	mutex sync.Mutex
 	// pending holds the next section of each shard that has a chain.
@@ -42,20 +45,22 @@ type writer struct {
 	// lastSegment is the number of the last durable segment, and storedTimes holds the last restorable time of each shard.
 	lastSegment uint64
 	storedTimes map[int]Time
+	// lastLostSegment is the highest number that the store is known to have lost.
+	lastLostSegment uint64
 	// lastBases has a firstSegment of 0 for a shard that needed none. baseCounts holds the number of records in each.
 	lastBases  map[int]baseID
 	baseCounts map[int]uint64
 	// plannedSegments holds the firstSegment of each base in progress.
 	plannedSegments map[int]uint64
-	// isNewShard is true if the next chain begins at the oldest record, which may be a slots-in, instead of at the end.
-	isNewShard map[int]bool
+	// startCursors holds where the next chain of a shard begins, unless that is the end of its feed.
+	startCursors map[int]string
 }
 
 // openWriter continues the chains of the last segment.
 func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error) {
 	w := &writer{
 		Archive: a, source: source, pending: map[int]*section{}, storedTimes: map[int]Time{}, lastBases: map[int]baseID{},
-		baseCounts: map[int]uint64{}, plannedSegments: map[int]uint64{}, isNewShard: map[int]bool{},
+		baseCounts: map[int]uint64{}, plannedSegments: map[int]uint64{}, startCursors: map[int]string{},
 	}
 	bases, err := a.listBases(ctx)
 	if err != nil {
@@ -70,6 +75,8 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 	if len(numbers) > 0 {
 		w.lastSegment = numbers[len(numbers)-1]
 		lastName = formatSegmentName(w.lastSegment)
+	} else {
+		w.lastLostSegment = w.lastSegment
 	}
 	if err != nil || lastName == "" {
 		return w, err
@@ -85,7 +92,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 	}
 	for _, stored := range last.sections {
 		w.pending[stored.shard] = stored.newSuccessor()
-		if id, hasBase := w.lastBases[stored.shard]; hasBase && stored.arrivalNumber > 0 {
+		if id, hasBase := w.lastBases[stored.shard]; hasBase {
 			if h, err := w.getBaseHeader(ctx, id); err == nil { // Otherwise a new base is due.
 				w.baseCounts[stored.shard] = countRecords(h.cursor)
 			}
@@ -96,7 +103,10 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 }
 
 func (s *section) newSuccessor() *section {
-	return &section{shard: s.shard, chainID: s.chainID, start: s.end, end: s.end, completeTime: s.completeTime, arrivalNumber: s.arrivalNumber}
+	return &section{
+		shard: s.shard, chainID: s.chainID, start: s.end, end: s.end, completeTime: s.completeTime,
+		absentTime: s.absentTime, arrivalNumber: s.arrivalNumber, epochKey: s.epochKey,
+	}
 }
 
 // addShard precedes the first getCursor of shard.
@@ -104,11 +114,16 @@ func (w *writer) addShard(shard int) {
 	completeTime := w.getCompleteTime()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	_, hasBase := w.lastBases[shard]
-	if w.isNewShard[shard] = !hasBase && w.pending[shard] == nil && len(w.lastBases) > 0; w.isNewShard[shard] {
-		w.storedTimes[shard] = completeTime
-	} else if _, hasTime := w.storedTimes[shard]; !hasTime {
+	if _, hasTime := w.storedTimes[shard]; !hasTime {
 		w.storedTimes[shard] = 0
+	}
+	if w.pending[shard] != nil || len(w.lastBases) == 0 {
+		return
+	}
+	// Its first record may be a slots-in. A base proves nothing, because the writer may have been killed before the chain's first segment.
+	w.startCursors[shard] = client.FeedOldest
+	if _, hasBase := w.lastBases[shard]; !hasBase {
+		w.storedTimes[shard] = completeTime
 	}
 }
 
@@ -119,18 +134,23 @@ func (w *writer) getCursor(shard int) string {
 	if pending := w.pending[shard]; pending != nil {
 		return pending.end.String()
 	}
-	if w.isNewShard[shard] {
-		return client.FeedOldest
-	}
-	return client.FeedEnd
+	return cmp.Or(w.startCursors[shard], client.FeedEnd)
 }
 
 // endChain reports whether it has ended the chain of shard, which it does only once a segment has taken all its records.
-func (w *writer) endChain(shard int) bool {
+// cause is the error of the last read or of addBatch.
+func (w *writer) endChain(shard int, cause error) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if pending := w.pending[shard]; pending != nil && len(pending.records) > 0 {
+	switch pending := w.pending[shard]; {
+	case pending != nil && len(pending.records) > 0:
 		return false
+	case errors.Is(cause, errNewShard):
+		w.startCursors[shard] = client.FeedOldest
+	case errors.Is(cause, errNewEpoch): // The next record may be the first of a new shard.
+		w.startCursors[shard] = pending.end.String()
+	default:
+		delete(w.startCursors, shard)
 	}
 	delete(w.pending, shard)
 	return true
@@ -153,15 +173,20 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 	switch {
 	case w.pendingSize >= maxPendingSize:
 		return errBufferFull
+	case len(batch.Entries) > 0 && batch.Entries[0].ID != (kv.FeedID{History: end.History, Number: start.Number + 1}).String():
+		return errNewHistory
 	case pending == nil:
 		pending = &section{shard: batch.Shard, chainID: rand.Uint64(), start: start}
-		w.pending[batch.Shard], w.isNewShard[batch.Shard] = pending, false
+		w.pending[batch.Shard] = pending
 	case end.History != pending.end.History && (pending.end != kv.FeedBeginning || !beginsOnEmptyShard(batch)):
-		if w.isNewShard[batch.Shard] = start.Number == 0 && beginsOnEmptyShard(batch); w.isNewShard[batch.Shard] {
+		if start.Number == 0 && beginsOnEmptyShard(batch) {
 			return errNewShard
 		}
 		return errNewHistory
+	case pending.epochKey != 0 && batch.Raw.EpochKey != 0 && pending.epochKey != batch.Raw.EpochKey:
+		return errNewEpoch
 	}
+	pending.epochKey = cmp.Or(batch.Raw.EpochKey, pending.epochKey)
 	for _, event := range events {
 		if event.op != kv.OpSlotsOut {
 			pending.arrivalNumber = event.number
@@ -174,8 +199,15 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 		pending.records = wire.AppendBytes(pending.records, entry.Data)
 	}
 	w.pendingSize += len(pending.records) - pending.size
-	if pending.end, pending.size = end, len(pending.records); !batch.CompleteTime.IsZero() {
+	switch pending.end, pending.size = end, len(pending.records); {
+	case batch.CompleteTime.IsZero():
+	case batch.Raw.IsAbsent:
+		pending.absentTime = Time(batch.CompleteTime.UnixMilli())
+	default:
 		pending.completeTime = Time(batch.CompleteTime.UnixMilli())
+		if batch.Raw.LogTime > 0 {
+			pending.logTime, pending.replyTime = raft.LogTime(batch.Raw.LogTime), Time(batch.Raw.ReplyTime.UnixMilli())
+		}
 	}
 	return nil
 }
@@ -226,6 +258,9 @@ func (w *writer) takeSegment(getTime func() Time) (*encodedSegment, error) {
 
 // storeSegment can be repeated after an error other than errOtherWriter.
 func (w *writer) storeSegment(ctx context.Context, s *encodedSegment) error {
+	if err := w.checkLastSegment(ctx); err != nil {
+		return err
+	}
 	err := w.Store.CreateObject(ctx, s.name, bytes.NewReader(s.data.Bytes()), int64(s.data.Len()))
 	if errors.Is(err, fs.ErrExist) {
 		err = w.compareSegment(ctx, s)
@@ -242,8 +277,9 @@ func (w *writer) storeSegment(ctx context.Context, s *encodedSegment) error {
 
 func (w *writer) updateStoredTimes(sections []section) {
 	for _, stored := range sections {
-		if base := w.lastBases[stored.shard]; base.chainID == stored.chainID && base.time <= stored.completeTime {
-			w.storedTimes[stored.shard] = stored.completeTime
+		completeTime := max(stored.completeTime, stored.absentTime)
+		if base := w.lastBases[stored.shard]; base.chainID == stored.chainID && base.time <= completeTime && !w.lacksSegments(base) {
+			w.storedTimes[stored.shard] = completeTime
 		}
 	}
 }

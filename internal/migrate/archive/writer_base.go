@@ -21,8 +21,12 @@ func (w *writer) planBase(shard int, minTime Time) (id baseID, isDue bool) {
 		return id, false
 	}
 	id = baseID{shard: shard, firstSegment: w.lastSegment + 1, chainID: pending.chainID}
-	// A base after each arrival makes the slots independent of the shard that they came from.
-	if isDue = last.chainID != pending.chainID || last.time < minTime || w.baseCounts[shard] < pending.arrivalNumber; isDue {
+	// A base after each arrival makes the slots independent of the shard that they came from. One before the first record lacks the feed's capacity.
+	neededCount := pending.arrivalNumber
+	if last.firstSegment > 0 && pending.end != kv.FeedBeginning {
+		neededCount = max(neededCount, 1)
+	}
+	if isDue = last.chainID != pending.chainID || last.time < minTime || w.baseCounts[shard] < neededCount || w.lacksSegments(last); isDue {
 		w.plannedSegments[shard] = id.firstSegment
 	}
 	return id, isDue
@@ -58,6 +62,9 @@ func (w *writer) storeBase(ctx context.Context, id baseID, copied backup.ShardCo
 		h.cursor, _, err = kv.FindSnapshotCursor(firstChunk)
 	}
 	if err != nil {
+		return err
+	}
+	if err := w.checkLastSegment(ctx); err != nil {
 		return err
 	}
 	var encoder sync.WaitGroup

@@ -99,15 +99,18 @@ func (p *feedPage) collectEntries(stream kv.FeedStream, arguments [][]byte) (cur
 	switch {
 	case errors.Is(cursorErr, kv.ErrFeedTrimmed):
 		err = codedError(feedstream.CodeTrimmed + " " + cursorErr.Error())
+	case errors.Is(cursorErr, kv.ErrFeedUnknown):
+		err = codedError(feedstream.CodeStream + " " + cursorErr.Error())
 	case cursorErr != nil:
 		err = codedError(feedstream.CodeHistory + " " + cursorErr.Error())
 	}
 	return cursor, err
 }
 
-// appendFeedPage appends the cursor after the entries, the cursor after the last record of the feed, and the entries. state is nil unless the shard runs.
-func appendFeedPage(output []byte, state *kv.State, retiredEnd kv.FeedID, r *session.Request) []byte {
-	stream := kv.FeedStream{State: state, RetiredEnd: retiredEnd}
+// appendFeedPage appends the cursor after the entries, the cursor after the last record of the feed, and the entries.
+// For RAW, the log time and epochKey follow. Both are 0 unless the shard runs.
+func appendFeedPage(output []byte, stream kv.FeedStream, epochKey uint64, r *session.Request) []byte {
+	state := stream.State
 	if state != nil && !state.IsTrackingChanges() && !state.IsFeedActive() {
 		return resp.AppendError(output, "ERR unsupported feature version: the feed begins once all members of the shard run release 0.4.0 or later")
 	}
@@ -118,8 +121,15 @@ func appendFeedPage(output []byte, state *kv.State, retiredEnd kv.FeedID, r *ses
 		if cursor == kv.FeedOldest { // The feed is empty, and the next read must not skip trimmed records.
 			cursor = stream.GetEnd()
 		}
-		output = appendFeedID(appendFeedID(resp.AppendArrayHeader(output, 3), cursor), stream.GetEnd())
+		var status []int64
+		if isKeyword(r.Arguments[3], "raw") {
+			status = []int64{int64(stream.GetLogTime()), int64(epochKey)}
+		}
+		output = appendFeedID(appendFeedID(resp.AppendArrayHeader(output, 3+len(status)), cursor), stream.GetEnd())
 		output = append(resp.AppendArrayHeader(output, int(page.entryCount)), page.entries...)
+		for _, value := range status {
+			output = resp.AppendInteger(output, value)
+		}
 	}
 	if r.ExtraCost = feedFormattingFactor * len(page.entries); cap(page.entries) <= 4*maxFeedPageSize {
 		feedPagePool.Put(page)

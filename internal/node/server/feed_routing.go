@@ -93,7 +93,8 @@ func (n *nodeSession) routeFeedRead(request *DataRequest) error {
 	}
 	switch {
 	case shard >= cluster.ShardCount || cluster.IsShardStarting(shard) && len(s.slotMap.GetSlots(shard)) == 0:
-		n.connection.addReply(request.FilterReply(nil, appendFeedPage(nil, nil, retiredEnd, &session.Request{Arguments: request.Arguments[1:]})))
+		stream := kv.FeedStream{RetiredEnd: retiredEnd, IsStarting: shard < cluster.ShardCount}
+		n.connection.addReply(request.FilterReply(nil, appendFeedPage(nil, stream, 0, &session.Request{Arguments: request.Arguments[1:]})))
 	case shard == s.self.shard:
 		s.feed.retiredEnd = retiredEnd
 		n.countDataRequest(false)
@@ -111,7 +112,7 @@ func (n *nodeSession) routeFeedRead(request *DataRequest) error {
 func (s *NodeServer) getFeedExecution() *session.Command {
 	if s.feed.execution == nil {
 		s.feed.execution = &session.Command{Cost: errorCost, IgnoresSlotTable: true, AppendRead: func(output []byte, state *kv.State, r *session.Request) []byte {
-			return appendFeedPage(output, state, s.feed.retiredEnd, r)
+			return appendFeedPage(output, kv.FeedStream{State: state, RetiredEnd: s.feed.retiredEnd}, s.replica.ComputeEpochKey(), r)
 		}}
 	}
 	return s.feed.execution

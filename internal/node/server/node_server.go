@@ -25,6 +25,7 @@ type Replica interface {
 	session.Replica
 	GetStatus() replica.Status
 	GetFeatureVersion() raft.FeatureVersion
+	ComputeEpochKey() uint64
 	CheckMachineMemory() error
 	ReportClientLease() clientlease.Report
 	ListUnreachable() []raft.NodeID

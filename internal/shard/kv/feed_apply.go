@@ -48,9 +48,14 @@ func (s *State) ApplySlotRecord(record *FeedRecord, slots slot.Set) {
 }
 
 // ReplayFeedRecord is ApplyFeedRecord for a State that was restored from a whole snapshot. It also continues the feed
-// of s, and refuses a record that is not the next of the same history.
+// of s, or begins it with record 1 and DefaultFeedCapacity, and refuses a record that is not the next of the same history.
 func (s *State) ReplayFeedRecord(record *FeedRecord) error {
 	f := &s.feed
+	if !f.isActive() && record.ID.Number == 1 {
+		s.keys.retainExpiredKeys(s.GetTime())
+		f.feedSettings = feedSettings{capacity: DefaultFeedCapacity, historyStarts: []FeedID{{History: record.ID.History}}}
+		f.settingsHash = f.computeHash()
+	}
 	if !f.isActive() || record.ID != (FeedID{History: f.historyStarts[len(f.historyStarts)-1].History, Number: f.ring.end.recordCount + 1}) {
 		return fmt.Errorf("feed record %v does not follow %v", record.ID, s.GetFeedEnd())
 	}

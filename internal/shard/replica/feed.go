@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // UserWriteWaiter is a WriteWaiter whose command the feed attributes to a user.
@@ -45,16 +46,37 @@ func (q *writeQueue) annotateCommand(waiter WriteWaiter) {
 func (r *Replica) buildEntryData() []byte {
 	data := make([]byte, 0, kv.MaxStampSize+len(r.writes.open))
 	if r.writes.isAnnotated {
-		stamp := kv.Stamp{FeedCapacity: r.options.FeedCapacity, EpochKey: r.computeEpochKey()}
-		if r.options.GetWallTime != nil {
-			stamp.WallTime = r.options.GetWallTime()
-		}
-		data = r.state.AppendStamp(data, stamp)
+		data = r.appendStamp(data, r.options.FeedCapacity)
 	}
 	return append(data, r.writes.open...)
 }
 
-func (r *Replica) computeEpochKey() uint64 {
+// proposeFeedStart begins the history of a new epoch without waiting for a write, because the archive has a gap wherever one begins.
+// It keeps a larger capacity, which may be a setting that a restore has yet to put in force.
+func (r *Replica) proposeFeedStart(now clock.Reading) {
+	if r.feedStartTerm == r.core.GetTerm() || !r.core.IsAcceptingWrites() || r.core.IsFirstEntryUnapplied() || !r.canAnnotate() {
+		return
+	}
+	r.feedStartTerm = r.core.GetTerm()
+	capacity := r.state.GetFeedStatus().CapacityBytes
+	if r.state.HasFeedSettings(capacity, r.ComputeEpochKey()) || !r.state.IsFeedActive() && r.state.CountKeys()+r.state.CountRequestIDs() == 0 {
+		return
+	}
+	r.closeOverdueBatch(now)
+	// The node accepts writes, so it leads and ProposeEntry cannot fail.
+	_, _ = r.core.ProposeEntry(now, r.appendStamp(nil, max(capacity, r.options.FeedCapacity)))
+}
+
+func (r *Replica) appendStamp(data []byte, capacity int64) []byte {
+	stamp := kv.Stamp{FeedCapacity: capacity, EpochKey: r.ComputeEpochKey()}
+	if r.options.GetWallTime != nil {
+		stamp.WallTime = r.options.GetWallTime()
+	}
+	return r.state.AppendStamp(data, stamp)
+}
+
+// ComputeEpochKey returns kv.Stamp.EpochKey.
+func (r *Replica) ComputeEpochKey() uint64 {
 	history := r.GetHistory()
 	key := wire.AppendUint(wire.AppendUint(make([]byte, 0, 64), history.Origin), history.EpochID)
 	return xxhash.Sum64(wire.AppendUint(wire.AppendUint(key, r.core.GetTerm().GetEpoch()), r.options.Shard))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // writeToNewShard proposes a write every millisecond for a second from the first election, beside a member that is silent for silenceDuration.
@@ -39,4 +40,21 @@ func TestFeedOfANewShardHasItsFirstWrites(t *testing.T) {
 func TestSilentMemberDelaysTheFirstWriteByLessThanTheRequestTimeout(t *testing.T) {
 	admittedCount, _ := writeToNewShard(t, time.Hour)
 	require.NotZero(t, admittedCount)
+}
+
+func TestNewEpochBeginsItsHistoryWithoutAWrite(t *testing.T) {
+	shard := startTestNodes(t, 1)
+	n := shard[0]
+	n.options.FeedCapacity = 2 * kv.MinFeedCapacity
+	runShard(shard, 3*time.Second)
+	require.NoError(t, n.proposeValue())
+	runShard(shard, time.Second)
+	previous := n.state.GetFeedEnd()
+	n.options.FeedCapacity = kv.MinFeedCapacity
+	require.NoError(t, n.requestFence(Leadership{}))
+	require.NoError(t, n.StartEpoch(1, raft.Membership{{ID: 1}}, nil, nil))
+	runShard(shard, 30*time.Second)
+	require.Equal(t, previous.Number+1, n.state.GetFeedEnd().Number)
+	require.Greater(t, n.state.GetFeedEnd().History, previous.History)
+	require.EqualValues(t, 2, n.state.GetFeedStatus().RetainedCount)
 }

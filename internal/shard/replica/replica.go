@@ -142,8 +142,10 @@ type Replica struct {
 	expirer holdExpirer
 
 	keyExpirer keyExpirer
-	sequencing sequencing
-	slots      slotProposer
+	// feedStartTerm is the last term in which proposeFeedStart has decided.
+	feedStartTerm raft.Term
+	sequencing    sequencing
+	slots         slotProposer
 
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write
@@ -260,6 +262,7 @@ func (r *Replica) Process() time.Duration {
 		r.recordDiskProgress(r.options.ID, now.Raw)
 		r.core.ReportDiskProgress(now)
 	}
+	r.proposeFeedStart(now)
 	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	r.updatePermit()

@@ -59,7 +59,7 @@ func (r *Replica) updatePermit() {
 func (r *Replica) isShardSteady() bool {
 	return !r.writes.admission.isStalled && r.isWindowOpen(r.now) && r.now.Sub(r.sequencing.shortRoundTripTime) < roundTripWindow &&
 		!r.state.IsMovingSlots(r.core.GetTerm().GetEpoch()) &&
-		!r.isAwaitingFeed() && (!r.canAnnotate() || r.state.HasFeedSettings(r.options.FeedCapacity, r.computeEpochKey()))
+		!r.isAwaitingFeed() && (!r.canAnnotate() || r.state.HasFeedSettings(r.options.FeedCapacity, r.ComputeEpochKey()))
 }
 
 // suspendSequencing precedes each step of a script, and reports whether sequenced entries await their apply.

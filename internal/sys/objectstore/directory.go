@@ -73,6 +73,12 @@ func (d Directory) OpenObject(_ context.Context, name string) (io.ReadCloser, er
 	return os.Open(d.getPath(name))
 }
 
+// CheckObject implements Store.
+func (d Directory) CheckObject(_ context.Context, name string) error {
+	_, err := os.Stat(d.getPath(name))
+	return err
+}
+
 // ListObjects implements Store.
 func (d Directory) ListObjects(_ context.Context, directory, startName string) (names []string, err error) {
 	entries, err := os.ReadDir(d.getPath(directory))

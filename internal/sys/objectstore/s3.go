@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -24,6 +26,7 @@ type S3Options struct {
 	Region string
 	// CredentialsFile is in the format of the AWS CLI. If it is empty, the credentials are those of the environment.
 	CredentialsFile string
+	progressTimeout time.Duration
 }
 
 type bucket struct {
@@ -44,9 +47,13 @@ func openBucket(path string, options S3Options) (Store, error) {
 	if value, err := source.GetWithContext(nil); err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
 		return nil, errors.Join(errors.New("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a credentials file with both"), err)
 	}
+	transport, err := newTransport(endpoint.Scheme == "https", cmp.Or(options.progressTimeout, defaultProgressTimeout))
+	if err != nil {
+		return nil, err
+	}
 	b := &bucket{}
 	b.name, b.prefix, _ = strings.Cut(strings.TrimRight(path, "/")+"/", "/")
-	b.client, err = minio.New(endpoint.Host, &minio.Options{Creds: source, Secure: endpoint.Scheme == "https", Region: options.Region})
+	b.client, err = minio.New(endpoint.Host, &minio.Options{Creds: source, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport})
 	return b, err
 }
 
@@ -73,6 +80,11 @@ func (b *bucket) CreateObject(ctx context.Context, name string, input io.Reader,
 func (b *bucket) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	return body, b.convertError(name, err)
+}
+
+func (b *bucket) CheckObject(ctx context.Context, name string) error {
+	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	return b.convertError(name, err)
 }
 
 func (b *bucket) ListObjects(ctx context.Context, directory, startName string) (names []string, err error) {

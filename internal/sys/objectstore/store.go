@@ -14,6 +14,8 @@ type Store interface {
 	CreateObject(ctx context.Context, name string, input io.Reader, size int64) error
 	// OpenObject fails with fs.ErrNotExist for a missing object.
 	OpenObject(ctx context.Context, name string) (io.ReadCloser, error)
+	// CheckObject fails with fs.ErrNotExist for a missing object, and reads none of it.
+	CheckObject(ctx context.Context, name string) error
 	// ListObjects returns the names in directory that sort after startName, in order.
 	ListObjects(ctx context.Context, directory, startName string) ([]string, error)
 	// DeleteObject accepts a missing object.
