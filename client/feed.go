@@ -211,7 +211,8 @@ func isFeedUnavailable(err error) bool {
 		// The node may run an earlier release, or have yet to learn of a new shard.
 		return strings.Contains(refusal.Message, "feature version") || strings.Contains(refusal.Message, "unknown command") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
 	}
-	return !errors.Is(err, ErrClosed)
+	// A reply above resp.MaxReplySize would fail each retry.
+	return !errors.Is(err, ErrClosed) && !errors.Is(err, resp.ErrProtocol)
 }
 
 // readPage uses the shard's router if it has one.

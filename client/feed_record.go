@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
 
 // FeedRecord is what one command or transaction has changed. docs/change-feed.md describes its fields. Strings may hold any bytes.
@@ -77,16 +79,18 @@ type FeedBalance struct {
 
 // binaryMembers holds the members of any object of a record that are in base64.
 type binaryMembers struct {
-	Key       []byte          `json:"key_base64"`
-	Value     []byte          `json:"value_base64"`
-	Field     []byte          `json:"field_base64"`
-	RequestID []byte          `json:"request_id_base64"`
-	TargetID  []byte          `json:"target_id_base64"`
-	HoldID    []byte          `json:"hold_id_base64"`
-	ReasonKey []byte          `json:"reason_key_base64"`
-	Steps     []binaryMembers `json:"steps"`
-	Effects   []binaryMembers `json:"effects"`
-	Fields    []binaryMembers `json:"fields"`
+	Key       []byte `json:"key_base64"`
+	Value     []byte `json:"value_base64"`
+	Field     []byte `json:"field_base64"`
+	RequestID []byte `json:"request_id_base64"`
+	TargetID  []byte `json:"target_id_base64"`
+	HoldID    []byte `json:"hold_id_base64"`
+	ReasonKey []byte `json:"reason_key_base64"`
+	// PackedFields holds the names and values of a hash, each after its length.
+	PackedFields []byte          `json:"packed_fields_base64"`
+	Steps        []binaryMembers `json:"steps"`
+	Effects      []binaryMembers `json:"effects"`
+	Fields       []binaryMembers `json:"fields"`
 }
 
 // DecodeRecord decodes an entry of FollowFeed.
@@ -103,7 +107,9 @@ func (e FeedEntry) DecodeRecord() (record FeedRecord, err error) {
 		step.completeCommand(&record.Steps[index])
 	}
 	for index, effect := range binary.Effects {
-		effect.completeEffect(&record.Effects[index])
+		if err := effect.completeEffect(&record.Effects[index]); err != nil {
+			return FeedRecord{}, fmt.Errorf("leasekv: decode effect %d of feed record %s: %w", index, e.ID, err)
+		}
 	}
 	return record, nil
 }
@@ -117,7 +123,7 @@ func (b *binaryMembers) completeCommand(command *FeedCommand) {
 	setIfPresent(&command.ReasonKey, b.ReasonKey)
 }
 
-func (b *binaryMembers) completeEffect(effect *FeedEffect) {
+func (b *binaryMembers) completeEffect(effect *FeedEffect) error {
 	setIfPresent(&effect.Key, b.Key)
 	setIfPresent(&effect.Value, b.Value)
 	setIfPresent(&effect.HoldID, b.HoldID)
@@ -125,4 +131,9 @@ func (b *binaryMembers) completeEffect(effect *FeedEffect) {
 		setIfPresent(&effect.Fields[index].Field, field.Field)
 		setIfPresent(&effect.Fields[index].Value, field.Value)
 	}
+	reader := wire.NewReader(b.PackedFields)
+	for reader.Len() > 0 {
+		effect.Fields = append(effect.Fields, FeedField{Field: string(reader.ReadBytes()), Value: string(reader.ReadBytes())})
+	}
+	return reader.Finish()
 }

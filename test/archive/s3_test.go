@@ -68,6 +68,8 @@ func checkStoreContract(t *testing.T, location string, options objectstore.S3Opt
 	}
 	_, err = store.OpenObject(t.Context(), "d/3")
 	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.ErrorIs(t, store.CheckObject(t.Context(), "d/3"), fs.ErrNotExist)
+	require.NoError(t, store.CheckObject(t.Context(), "d/4"))
 	actual, err := store.ListObjects(t.Context(), "d", "d/1")
 	require.NoError(t, err)
 	require.Equal(t, []string{"d/2", "d/4"}, actual)

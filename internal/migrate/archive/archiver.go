@@ -91,8 +91,15 @@ func (a *Archiver) RunUntilDone(ctx context.Context) error {
 
 func (a *Archiver) followDocument(ctx context.Context) {
 	for clock.SleepUntilDone(ctx, documentInterval) {
-		a.newestClient.Store(backup.FindNewestDocument(ctx, a.newestClient.Load()))
+		a.refreshClient(ctx)
 	}
+}
+
+func (a *Archiver) refreshClient(ctx context.Context) *adminclient.Client {
+	known := a.newestClient.Load()
+	newest := backup.FindNewestDocument(ctx, known)
+	a.newestClient.CompareAndSwap(known, newest)
+	return newest
 }
 
 // discoverShards starts the work for each present and future shard.
@@ -209,7 +216,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 	}
 	defer file.Close()
 	options := a.Options.Options
-	options.Client = backup.FindNewestDocument(ctx, a.newestClient.Load())
+	options.Client = a.refreshClient(ctx)
 	switch cluster, skipped := options.Client.GetCluster(), (baseID{shard: id.shard, time: getCurrentTime(), chainID: id.chainID}); {
 	case id.shard >= cluster.CountFeeds():
 		return errors.New("the configuration does not list the shard yet")

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 )
@@ -24,7 +25,12 @@ func (a *Archive) listBasesNewestFirst(ctx context.Context) ([]baseID, error) {
 }
 
 func (a *Archive) readBaseHeader(ctx context.Context, id baseID) (*base, error) {
-	h, err := a.readObject(ctx, id.formatName(), nil)
+	h, err := a.readObject(ctx, id.formatName(), func(h *header, stored io.Reader) (err error) {
+		if h.canCorrect(a.Identities) {
+			_, err = h.correctSlots(stored, a.Identities)
+		}
+		return err
+	})
 	return &base{id, h}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -114,7 +115,12 @@ func (r *Report) addProblem(err error) {
 }
 
 func (a *Archive) verifyPayload(h *header, payload io.Reader) (err error) {
-	if len(a.Identities) > 0 {
+	switch {
+	case h.canCorrect(a.Identities) && strings.HasPrefix(h.name, segmentDirectory):
+		return h.readSections(payload, a.Identities)
+	case h.canCorrect(a.Identities):
+		payload, err = h.correctSlots(payload, a.Identities)
+	case len(a.Identities) > 0:
 		payload, err = h.decryptPayload(payload, a.Identities)
 	}
 	if err == nil {

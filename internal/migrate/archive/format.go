@@ -58,6 +58,8 @@ type header struct {
 	Source
 	name        string
 	isEncrypted bool
+	// describesMoves is false in the objects of release 0.4.0.
+	describesMoves bool
 	// time is the writer's, after it had received the payload.
 	time Time
 
@@ -145,6 +147,7 @@ var headerFields = wire.TaggedFields[header]{
 	wire.NewMessageField(8, func(h *header) *kv.FeedID { return &h.cursor }, cursorFields),
 	wire.NewUintField(9, slot.Count, func(h *header) *int { return &h.shardCount }),
 	wire.NewRepeatedField(10, func(h *header) *slot.Set { return &h.slots }, rangeFields),
+	wire.NewBoolField(11, func(h *header) *bool { return &h.describesMoves }),
 }
 
 func (h *header) checkSource(expected Source) error {

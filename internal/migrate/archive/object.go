@@ -121,5 +121,8 @@ func (h *header) readSections(stored io.Reader, identities []age.Identity) error
 	for index := range h.sections {
 		h.sections[index].records = reader.ReadFixed(h.sections[index].size)
 	}
-	return reader.Finish()
+	if err := reader.Finish(); err != nil || h.describesMoves {
+		return err
+	}
+	return h.correctEvents()
 }

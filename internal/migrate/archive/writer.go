@@ -52,6 +52,8 @@ type writer struct {
 	baseCounts map[int]uint64
 	// plannedSegments holds the firstSegment of each base in progress.
 	plannedSegments map[int]uint64
+	// isFirstRun is true until the archive has a base.
+	isFirstRun bool
 	// startCursors holds where the next chain of a shard begins, unless that is the end of its feed.
 	startCursors map[int]string
 }
@@ -67,6 +69,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 		return nil, err
 	}
 	var lastName string
+	w.isFirstRun = len(bases) == 0
 	for shard, ids := range bases {
 		id := ids[len(ids)-1]
 		w.lastBases[shard], w.lastSegment, lastName = id, max(w.lastSegment, id.firstSegment-1), id.formatName()
@@ -93,8 +96,10 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 	for _, stored := range last.sections {
 		w.pending[stored.shard] = stored.newSuccessor()
 		if id, hasBase := w.lastBases[stored.shard]; hasBase {
-			if h, err := w.getBaseHeader(ctx, id); err == nil { // Otherwise a new base is due.
+			if h, err := w.getBaseHeader(ctx, id); err == nil && h.describesMoves {
 				w.baseCounts[stored.shard] = countRecords(h.cursor)
+			} else {
+				delete(w.lastBases, stored.shard) // A new base is due.
 			}
 		}
 	}
@@ -117,7 +122,7 @@ func (w *writer) addShard(shard int) {
 	if _, hasTime := w.storedTimes[shard]; !hasTime {
 		w.storedTimes[shard] = 0
 	}
-	if w.pending[shard] != nil || len(w.lastBases) == 0 {
+	if w.pending[shard] != nil || w.isFirstRun {
 		return
 	}
 	// Its first record may be a slots-in. A base proves nothing, because the writer may have been killed before the chain's first segment.
@@ -163,7 +168,7 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 		return err
 	}
 	start := kv.FeedID{History: end.History, Number: end.Number - uint64(len(batch.Entries))}
-	events, err := findSlotEvents(batch.Entries, start.Number+1)
+	found, err := findSlotEvents(batch.Entries, start.Number+1)
 	if err != nil {
 		return err
 	}
@@ -187,14 +192,7 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 		return errNewEpoch
 	}
 	pending.epochKey = cmp.Or(batch.Raw.EpochKey, pending.epochKey)
-	for _, event := range events {
-		if event.op != kv.OpSlotsOut {
-			pending.arrivalNumber = event.number
-		}
-		if event.op != kv.OpSlotsReset {
-			pending.events = append(pending.events, event)
-		}
-	}
+	pending.events, pending.arrivalNumber = append(pending.events, found.events...), max(pending.arrivalNumber, found.arrivalNumber)
 	for _, entry := range batch.Entries {
 		pending.records = wire.AppendBytes(pending.records, entry.Data)
 	}
@@ -212,21 +210,29 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 	return nil
 }
 
-func findSlotEvents(entries []client.FeedEntry, firstNumber uint64) (events []slotEvent, err error) {
+// findSlotEvents returns a section that has only events and an arrivalNumber.
+func findSlotEvents(entries []client.FeedEntry, firstNumber uint64) (found section, err error) {
 	var record kv.FeedRecord
-	for index, entry := range entries {
-		if err := record.DecodeRecord(kv.FeedID{}, entry.Data); err != nil {
-			return nil, err
-		}
-		if change := &record.Changes[0]; change.Op == kv.OpSlotsOut || change.Op == kv.OpSlotsIn || change.Op == kv.OpSlotsReset {
-			slots, err := slot.ParseSet(string(bytes.Join(change.Keys, nil)))
-			if err != nil {
-				return nil, err
-			}
-			events = append(events, slotEvent{firstNumber + uint64(index), change.Op, kv.MoveID(change.Amount), slots})
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if err = record.DecodeRecord(kv.FeedID{Number: firstNumber + uint64(index)}, entries[index].Data); err == nil {
+			err = found.addEvent(&record)
 		}
 	}
-	return events, nil
+	return found, err
+}
+
+// addEvent ignores a record that changes no slots.
+func (s *section) addEvent(record *kv.FeedRecord) error {
+	change := &record.Changes[0]
+	if change.Op == kv.OpSlotsIn || change.Op == kv.OpSlotsReset {
+		s.arrivalNumber = record.ID.Number
+	}
+	if change.Op != kv.OpSlotsOut && change.Op != kv.OpSlotsIn {
+		return nil
+	}
+	slots, err := slot.ParseSet(string(bytes.Join(change.Keys, nil)))
+	s.events = append(s.events, slotEvent{record.ID.Number, change.Op, kv.MoveID(change.Amount), slots})
+	return err
 }
 
 // beginsOnEmptyShard takes the first batch of a feed.
@@ -245,7 +251,7 @@ type encodedSegment struct {
 func (w *writer) takeSegment(getTime func() Time) (*encodedSegment, error) {
 	var parts []io.Reader
 	w.mutex.Lock()
-	s := &encodedSegment{header: header{Source: w.source, name: formatSegmentName(w.lastSegment + 1), time: getTime()}}
+	s := &encodedSegment{header: header{Source: w.source, name: formatSegmentName(w.lastSegment + 1), time: getTime(), describesMoves: true}}
 	for _, shard := range slices.Sorted(maps.Keys(w.pending)) {
 		pending := w.pending[shard]
 		s.sections, parts = append(s.sections, *pending), append(parts, bytes.NewReader(pending.records))

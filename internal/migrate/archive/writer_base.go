@@ -7,7 +7,6 @@ import (
 	"math"
 	"sync"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
@@ -38,6 +37,7 @@ func (w *writer) recordBase(id baseID, recordCount uint64) {
 	defer w.mutex.Unlock()
 	w.lastBases[id.shard], w.baseCounts[id.shard] = id, recordCount
 	delete(w.plannedSegments, id.shard)
+	w.isFirstRun = false
 }
 
 // hasArrivals reports whether slots have come to shard during its chain.
@@ -50,14 +50,10 @@ func (w *writer) hasArrivals(shard int) bool {
 // storeBase takes a result of planBase, with the time at which the copy ended.
 func (w *writer) storeBase(ctx context.Context, id baseID, copied backup.ShardCopy, document []byte, shardFile io.ReaderAt) error {
 	h := header{
-		Source: w.source, name: id.formatName(), time: id.time,
+		Source: w.source, name: id.formatName(), time: id.time, describesMoves: true,
 		documentSize: len(document), shardCount: copied.EvenShardCount, slots: copied.ListServedSlots(),
 	}
-	reader, err := shardfile.NewReader(io.NewSectionReader(shardFile, 0, math.MaxInt64))
-	if err != nil {
-		return err
-	}
-	firstChunk, err := reader.ReadChunk()
+	firstChunk, err := readFirstChunk(io.NewSectionReader(shardFile, 0, math.MaxInt64))
 	if err == nil {
 		h.cursor, _, err = kv.FindSnapshotCursor(firstChunk)
 	}

@@ -129,8 +129,33 @@ var effectNames = [...]string{
 	kv.EffectPutKey: "put", kv.EffectDeleteKey: "delete", kv.EffectExpireKey: "expire", kv.EffectPutHold: "hold", kv.EffectEndHold: "end-hold",
 }
 
+const (
+	// maxHashTextSize leaves half of resp.MaxReplySize for the rest of a record.
+	maxHashTextSize = 32 << 20
+	// maxFieldOverhead bounds the text of a field, apart from two characters for each byte. Records below minPackedSize cannot reach maxHashTextSize.
+	maxFieldOverhead, minPackedSize = 48, 1 << 20
+)
+
+// hasLargeHashes reports whether the hashes of record may exceed maxHashTextSize as lists of objects, which take up to 12 times their stored size.
+func hasLargeHashes(record *kv.FeedRecord) bool {
+	if len(record.Encoded) < minPackedSize {
+		return false
+	}
+	textSize := 0
+	for step := range record.Changes {
+		for index := range record.Changes[step].Effects {
+			if effect := &record.Changes[step].Effects[index]; effect.IsHash() {
+				if textSize += 2*len(effect.Value) + maxFieldOverhead*kv.Hash(effect.Value).CountFields(); textSize > maxHashTextSize {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 func appendEffects(output []byte, record *kv.FeedRecord) []byte {
-	w := fieldWriter{output: append(output, '['), isJSON: true}
+	w := fieldWriter{output: append(output, '['), isJSON: true, packsHashes: hasLargeHashes(record)}
 	for step := range record.Changes {
 		for index := range record.Changes[step].Effects {
 			if effect := &record.Changes[step].Effects[index]; effectNames[effect.Kind] != "" {
@@ -174,6 +199,10 @@ func (w *fieldWriter) writeEffect(effect *kv.FeedEffect) {
 }
 
 func (w *fieldWriter) writeHash(hash kv.Hash) {
+	if w.packsHashes {
+		w.writeBase64("packed_fields", hash)
+		return
+	}
 	w.writeName("fields")
 	w.writeByte('[')
 	for field, value := range hash.ListFields() {

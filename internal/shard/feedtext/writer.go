@@ -14,6 +14,8 @@ type fieldWriter struct {
 	output     []byte
 	isJSON     bool
 	fieldCount int
+	// packsHashes selects the stored encoding of hashes.
+	packsHashes bool
 }
 
 func (w *fieldWriter) writeName(name string) {
@@ -86,7 +88,11 @@ func (w *fieldWriter) writeBytes(name string, value []byte) {
 		w.output = output
 		w.writeByte('"')
 	default:
-		w.writeName(name + "_base64")
-		w.output = append(base64.StdEncoding.AppendEncode(append(w.output, '"'), value), '"')
+		w.writeBase64(name, value)
 	}
+}
+
+func (w *fieldWriter) writeBase64(name string, value []byte) {
+	w.writeName(name + "_base64")
+	w.output = append(base64.StdEncoding.AppendEncode(append(w.output, '"'), value), '"')
 }
