@@ -33,6 +33,7 @@ type gatewayFlags struct {
 	clusterFile, membersFile, machineName string
 	seeds                                 []string
 	securityDirectory, certificateFile    string
+	seedRotation                          int
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -182,16 +183,12 @@ func selectLoopCPUs(cluster *topology.Cluster, machine topology.Machine) ([]int,
 	return affinity.SelectGatewayCPUs(cpus, slices.Index(names, machine.Name), len(names)), nil
 }
 
-// listMachineSeeds returns one node of each machine.
+// listMachineSeeds returns one node of each machine, and others in the next call.
 func (f *gatewayFlags) listMachineSeeds() (seeds []string, err error) {
 	cluster, err := f.loadCluster()
 	if err != nil {
 		return nil, err
 	}
-	for _, machine := range cluster.Machines {
-		if nodes := cluster.GetMachineNodes(machine.Name); len(nodes) > 0 {
-			seeds = append(seeds, nodes[0].GetClientAddress())
-		}
-	}
-	return seeds, nil
+	f.seedRotation++
+	return cluster.ListSeedAddresses(f.seedRotation - 1), nil
 }

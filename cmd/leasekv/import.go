@@ -143,10 +143,6 @@ func dialCluster(ctx context.Context, cluster *topology.Cluster) (*client.Client
 	if cluster.Incarnation != 0 {
 		options.Incarnation = cluster.Incarnation.String()
 	}
-	for _, machine := range cluster.Machines {
-		if nodes := cluster.GetMachineNodes(machine.Name); len(nodes) > 0 {
-			options.Addresses = append(options.Addresses, nodes[0].GetClientAddress())
-		}
-	}
+	options.Addresses = cluster.ListSeedAddresses(0)
 	return client.Dial(ctx, options)
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -65,6 +66,9 @@ func describeFlagError(command *cobra.Command, err error) error {
 	return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 }
 
+// init keeps main on the main thread.
+func init() { runtime.LockOSThread() }
+
 func main() {
 	// The first signal cancels the command's context. Only SIGINT then ends the process: the others
 	// arrive twice in ordinary use, such as SIGTERM from both a process manager and the supervisor.
@@ -75,7 +79,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), append(repeatableSignals, syscall.SIGINT)...)
 	signal.Notify(make(chan os.Signal, 1), repeatableSignals...)
 	context.AfterFunc(ctx, stop)
-	os.Exit(executeRootCommand(ctx))
+	go func() { os.Exit(executeRootCommand(ctx)) }()
+	supervisor.ServeMainThread()
 }
 
 func executeRootCommand(ctx context.Context) (exitStatus int) {

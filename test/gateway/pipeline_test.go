@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/script"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
@@ -128,4 +129,21 @@ func TestReplacementTakesAlongTheRepliesOfAClientThatStillSends(t *testing.T) {
 		}
 		c.Close()
 	}
+}
+
+func TestReplacementHalvesNoTransactionWithAScript(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1, Profile: topology.ProfileDefault})
+	current := startGateway(t, cluster)
+	c, loader := dialServer(t, current.address), dialServer(t, startGateway(t, cluster).address)
+	testcluster.WaitForValue(t, "OKOK", func() string { return loader.executeCommand("WATCH a") + loader.executeCommand("WATCH b") })
+	c.runScript("EVAL return(1) 1 b => 1")
+	storedDigest := loader.executeCommand("SCRIPT LOAD return(2)")
+	startGateway(t, cluster, "--listen", current.address, "--replace")
+	require.NoError(t, current.WaitForExit(testcluster.NewContext(t)))
+	const transaction = "MULTI => OK\nINCR a => QUEUED\nEVALSHA %s 1 a => %s\nEXEC => %s"
+	c.runScript(fmt.Sprintf(transaction, script.NewScript([]byte("return(1)")).Digest, "QUEUED", "[1 1]"))
+	c.runScript(fmt.Sprintf(transaction, storedDigest, "QUEUED", "[2 2]"))
+	c.runScript(fmt.Sprintf(transaction, strings.Repeat("0", 40), "ERR a replacement...", "closed..."))
+	loader.runScript("GET a => 2")
 }

@@ -52,6 +52,13 @@ func startIncrements(t *testing.T, cluster *topology.Cluster, name string) (fini
 // waitForGateway returns the ID of the gateway's process, once that is not previousID and the load balancer's check passes.
 func waitForGateway(t *testing.T, cluster *topology.Cluster, name string, previousID int) (processID int) {
 	t.Helper()
+	processID = waitForNewProcess(t, cluster, name, previousID)
+	waitForGatewayCheck(t, cluster, name, http.StatusOK)
+	return processID
+}
+
+func waitForNewProcess(t *testing.T, cluster *topology.Cluster, name string, previousID int) (processID int) {
+	t.Helper()
 	waitUntil(t, func(ctx context.Context) error {
 		status, err := adminclient.NewClient(cluster).GetGatewayStatus(ctx, name)
 		if status == nil || status.Report == nil || status.Report.ProcessID == previousID {
@@ -60,7 +67,6 @@ func waitForGateway(t *testing.T, cluster *topology.Cluster, name string, previo
 		processID = status.Report.ProcessID
 		return nil
 	})
-	waitForGatewayCheck(t, cluster, name, http.StatusOK)
 	return processID
 }
 
@@ -150,4 +156,50 @@ func TestJoinedMachineRunsAGateway(t *testing.T) {
 	cluster := loadCluster(t, operatorFile)
 	waitForGateway(t, cluster, "m4", 0)
 	startIncrements(t, cluster, "m4")()
+}
+
+func TestTLSConnectionOutlastsEveryReplacementOfItsGateway(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 1, true)
+	cluster := loadCluster(t, clusterFile)
+	address, _ := cluster.FindGatewayAddress("m2")
+	processIDs := []int{waitForNewProcess(t, cluster, "m2", 0)}
+	connection := respconn.Conn{Address: address, Dial: respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(cluster))}
+	defer connection.Close()
+	requireConnection := func(arguments ...string) {
+		reply, err := connection.Execute(testcluster.NewContext(t), arguments...)
+		require.NoError(t, err)
+		require.Contains(t, []string{"OK", "first"}, string(reply.Bytes))
+	}
+	requireConnection("CLIENT", "SETNAME", "first")
+
+	cluster.Timing.ElectionTimeout += time.Second
+	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
+	testcluster.RequireSuccess(t, "restart", "--config", clusterFile, "m2")
+	processIDs = append(processIDs, waitForNewProcess(t, cluster, "m2", processIDs[0]))
+	time.Sleep(12 * adminapi.GatewayHeartbeatInterval) // The supervisor kills a process that is silent for 10.
+	requireConnection("CLIENT", "GETNAME")
+	for range 3 {
+		require.NoError(t, syscall.Kill(machines["m2"].GetProcessID(), syscall.SIGUSR2))
+		processIDs = append(processIDs, waitForNewProcess(t, cluster, "m2", processIDs[len(processIDs)-1]))
+		requireConnection("CLIENT", "GETNAME")
+	}
+
+	require.NoError(t, machines["m2"].Stop())
+	for _, processID := range processIDs {
+		require.ErrorIs(t, syscall.Kill(processID, 0), syscall.ESRCH)
+	}
+}
+
+func TestReloadStopsAGatewayThatNoneReplaces(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 1, false)
+	cluster := loadCluster(t, clusterFile)
+	for _, port := range []int{testcluster.ReservePorts(t, 3), 0} {
+		processID := waitForNewProcess(t, cluster, "m1", 0)
+		cluster.GatewayPort = port
+		require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
+		require.NoError(t, syscall.Kill(machines["m1"].GetProcessID(), syscall.SIGUSR2))
+		require.Eventually(t, func() bool { return syscall.Kill(processID, 0) != nil }, testcluster.Timeout, 10*time.Millisecond)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
@@ -15,7 +16,8 @@ import (
 // serveSupervisor exchanges the messages that adminapi.GatewayReport describes. The gateway outlasts
 // the end of that connection, because a supervisor closes it when it executes a new binary.
 func (g *gateway) serveSupervisor(ctx context.Context) {
-	defer context.AfterFunc(ctx, func() { g.options.Supervisor.Close() })()
+	// The connection stays open for the heartbeats of waitForRelays.
+	defer context.AfterFunc(ctx, func() { _ = g.options.Supervisor.SetReadDeadline(time.Now()) })()
 	encoder, decoder := json.NewEncoder(g.options.Supervisor), json.NewDecoder(g.options.Supervisor)
 	g.goroutines.Go(func() { g.sendHeartbeats(ctx) })
 	var faults faultapi.GatewayFaults

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"runtime/debug"
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -24,7 +26,7 @@ var (
 	replacementSchedule = drainSchedule{idleTimeout: 500 * time.Millisecond, busyTimeout: 5 * time.Second, exitTimeout: 29 * time.Second}
 )
 
-const drainCheckInterval = 10 * time.Millisecond
+const drainCheckInterval, maxUnmapDelay = 10 * time.Millisecond, time.Second
 
 // beginDrain stops the workers once the connections have ended. If it is called twice, the shorter times apply.
 func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
@@ -48,11 +50,15 @@ func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 		for ctx.Err() == nil && (g.hasPredecessor.Load() || slices.ContainsFunc(g.workers, hasConnections)) {
 			clock.SleepUntilDone(ctx, drainCheckInterval)
 		}
+		// Only the workers unmap the tables of the nodes, and the process may stay for its TLS connections.
+		for deadline := time.Now().Add(maxUnmapDelay); ctx.Err() == nil && mappedTableCount.Load() > 0 && time.Now().Before(deadline); {
+			clock.SleepUntilDone(ctx, drainCheckInterval)
+		}
 	})
 }
 
 // waitForRelays keeps a replaced gateway running for its TLS sessions. After ctx is done, a stopping successor may still answer them.
-func waitForRelays(ctx context.Context) {
+func (g *gateway) waitForRelays(ctx context.Context) {
 	relayContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	go func() {
@@ -61,5 +67,9 @@ func waitForRelays(ctx context.Context) {
 	}()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopSchedule.exitTimeout, cancel) })()
 	debug.FreeOSMemory()
-	<-relayContext.Done()
+	for clock.SleepUntilDone(relayContext, adminapi.GatewayHeartbeatInterval) {
+		if g.options.Supervisor != nil { // Otherwise it would kill this process.
+			_, _ = io.WriteString(g.options.Supervisor, "\n") // It fails after a reload, which ends the checks too.
+		}
+	}
 }

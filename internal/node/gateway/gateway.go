@@ -7,8 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,7 +60,7 @@ type Options struct {
 	// OnReady, unless nil, gets the bound address once the gateway has found its cluster, or after maxDiscoveryDelay.
 	OnReady func(address string)
 	// Supervisor, unless nil, is the connection of serveSupervisor.
-	Supervisor io.ReadWriteCloser
+	Supervisor *os.File
 	server.Settings
 
 	localDialer *localconn.Dialer
@@ -106,7 +106,7 @@ func Run(ctx context.Context, options Options) error {
 	g := &gateway{options: options, foundCluster: make(chan struct{})}
 	// The goroutines outlast ctx, because draining needs them.
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer waitForRelays(ctx)
+	defer g.waitForRelays(ctx)
 	defer g.goroutines.Wait()
 	defer cancel()
 	defer func() {

@@ -9,6 +9,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
@@ -25,7 +27,7 @@ const (
 )
 
 func getHandoverAddress(listenAddress string) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@leasekv-gateway/%.90s", listenAddress)}
+	return &net.UnixAddr{Net: "unix", Name: adminapi.FormatHandoverName(listenAddress)}
 }
 
 func (g *gateway) openListener(ctx context.Context) error {
@@ -134,7 +136,7 @@ func (g *gateway) serveSuccessor(ctx context.Context, successor handoverChannel)
 		return cmp.Or(callErr, err)
 	}
 	g.cancelHandover() // The successor binds the same name.
-	if err := successor.sendSocket(listenerFD, nil); err != nil {
+	if err := successor.sendSocket(listenerFD, server.EncodeScripts()); err != nil {
 		g.loop.Post(func() { g.listenForSuccessor(ctx) })
 		return err
 	}

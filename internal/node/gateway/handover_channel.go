@@ -10,12 +10,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 )
 
 const (
 	// handoverVersion is the only byte that a successor sends. Each message that it gets is the size of a
-	// connection's state in 4 bytes, with the socket attached, and then that state.
+	// connection's state in 4 bytes, with the socket attached, and then that state. The first has the listener and the scripts.
 	handoverVersion    = 1
 	handoverHeaderSize = 4
 )
@@ -28,7 +29,8 @@ func (c handoverChannel) requestListener() (fd int, err error) {
 		return -1, err
 	}
 	// There is no timeout, because a paused predecessor gives up its listener whenever it resumes.
-	fd, _, err = c.receiveSocket()
+	fd, scripts, err := c.receiveSocket()
+	server.AdoptScripts(scripts)
 	return fd, err
 }
 

@@ -49,6 +49,23 @@ func (c *Cache) FindScript(digest string) *Script {
 	return nil
 }
 
+// HasSource reports whether a cached script has that source.
+func (c *Cache) HasSource(source []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.bySource[string(source)] != nil
+}
+
+// ListSources returns the sources of the cached scripts, and that of the most recently used last.
+func (c *Cache) ListSources() (sources [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for element := c.scripts.Back(); element != nil; element = element.Prev() {
+		sources = append(sources, element.Value.(*Script).Source)
+	}
+	return sources
+}
+
 // RemoveScript forgets any script with that Digest.
 func (c *Cache) RemoveScript(digest string) {
 	c.mutex.Lock()

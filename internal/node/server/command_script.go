@@ -28,7 +28,7 @@ func listScriptCommands() []command {
 }
 
 func runScriptLoad(c *connection, arguments [][]byte) error {
-	eval := commandsByName["eval"]
+	eval, wasCached := commandsByName["eval"], scriptCache.HasSource(arguments[2])
 	loaded, err := findScript(eval, arguments[2])
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func runScriptLoad(c *connection, arguments [][]byte) error {
 	program.steps = []programStep{{command: eval, script: loaded, arguments: [][]byte{[]byte("script"), []byte(loaded.Digest)}}}
 	program.write, program.writeReply = &kv.Command{Op: kv.OpStoreScript, Expected: loaded.Source}, resp.AppendBulk(nil, loaded.Digest)
 	return c.queueScriptChange(arguments, program, func(output, reply []byte) []byte {
-		if reply[0] == byte(resp.KindError) {
+		if reply[0] == byte(resp.KindError) && !wasCached {
 			scriptCache.RemoveScript(loaded.Digest)
 		}
 		return append(output, reply...)
@@ -71,6 +71,10 @@ func (c *connection) queueScriptChange(arguments [][]byte, program *scriptProgra
 var scriptExistsCommand = command{name: "script", execution: session.Command{AppendRead: readScriptExists, IsKeyless: true}}
 
 func runScriptExists(c *connection, arguments [][]byte) error {
+	return c.session.QueueRequest(c.newScriptExistsRequest(arguments))
+}
+
+func (c *connection) newScriptExistsRequest(arguments [][]byte) *DataRequest {
 	var areCached []bool
 	for _, digest := range arguments[2:] {
 		areCached = append(areCached, scriptCache.FindScript(normalizeDigest(digest)) != nil)
@@ -86,7 +90,7 @@ func runScriptExists(c *connection, arguments [][]byte) error {
 		}
 		return output
 	}
-	return c.session.QueueRequest(&DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: &scriptExistsCommand})
+	return &DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: &scriptExistsCommand}
 }
 
 func readScriptExists(output []byte, state *kv.State, r *session.Request) []byte {

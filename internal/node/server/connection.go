@@ -58,6 +58,9 @@ type connection struct {
 	transaction         *transaction
 	awaitsLocalCommands bool
 
+	// storedDigests is nil unless the connection is adopted. It holds the scripts that addQueuedReply has found in the shards.
+	storedDigests map[string]bool
+
 	// streamRead is the unanswered XREAD, or nil.
 	streamRead *streamRead
 

@@ -104,6 +104,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.setClient(state.name, state.version)
 		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
+		c.storedDigests = map[string]bool{}
 		c.adoptRelay(state.relay)
 		c.importSession(state.session)
 		c.ScheduleAdvance() // This server may have a successor already.

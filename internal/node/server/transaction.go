@@ -115,8 +115,7 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 	if t.commandCount++; t.commandCount > maxTransactionCommands || t.getSize() > maxTransactionSize {
 		return errTransactionSize
 	}
-	c.addReply([]byte("+QUEUED\r\n"))
-	return nil
+	return c.addQueuedReply(command, arguments)
 }
 
 // abortTransaction follows each error. It makes the EXEC of an open transaction fail.

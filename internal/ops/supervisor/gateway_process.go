@@ -21,9 +21,11 @@ const gatewayReportTimeout = 900 * time.Millisecond
 // gatewayProcess is one process of a gateway.
 type gatewayProcess struct {
 	*os.Process
-	inputs  gatewayInputs
-	control *os.File
-	reports chan adminapi.GatewayReport
+	// isInherited marks a process of an earlier program of this supervisor. Of the fields below, it has only hasExited.
+	isInherited bool
+	inputs      gatewayInputs
+	control     *os.File
+	reports     chan adminapi.GatewayReport
 	// silentCheckCount is reset by all output on control.
 	silentCheckCount atomic.Int64
 	// hasExited is closed once exit is set.
@@ -47,7 +49,7 @@ func (s *supervisor) startGatewayProcess(ctx context.Context, machineName string
 	startTime := time.Now()
 	output, err := command.StderrPipe()
 	if err == nil {
-		err = startOnThread(getGatewayQueue(), command)
+		err = startOnThread(mainThreadQueue, command)
 	}
 	if command.ExtraFiles[0].Close(); err != nil {
 		p.control.Close()

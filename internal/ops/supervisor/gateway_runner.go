@@ -131,6 +131,9 @@ func (r *gatewayRunner) updateProcess(ctx context.Context) error {
 		<-previous.hasExited
 		r.runLocked(func() { r.process = nil })
 	}
+	if err := r.supervisor.gateways.stopInheritedGateways(inputs.listenAddress); err != nil {
+		r.supervisor.Logger.Warn("cannot stop the previous gateway", "cause", err)
+	}
 	var isHeld bool
 	if r.runLocked(func() { r.address, isHeld = inputs.address, r.faults.IsHeld }); inputs.address == "" || isHeld {
 		return nil

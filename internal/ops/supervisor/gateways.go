@@ -20,7 +20,7 @@ type gatewaySet struct {
 	// runners maps each machine's name to its *gatewayRunner.
 	runners    sync.Map
 	goroutines sync.WaitGroup
-	// processes has a key for each *gatewayProcess that has not exited, including the replaced ones.
+	// processes has a key for each *gatewayProcess that has not exited, including the replaced and the inherited ones.
 	processes sync.Map
 }
 

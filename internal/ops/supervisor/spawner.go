@@ -10,11 +10,18 @@ import (
 // spawnerThreadCount is the number of concurrent starts. A start blocks its thread until exec.
 const spawnerThreadCount = 8
 
-// getSpawnQueue and getGatewayQueue return the queues of the spawner threads. ExecuteSupervisor needs the gateways on one thread.
-var (
-	getSpawnQueue   = sync.OnceValue(func() chan<- func() { return startSpawnerThreads(spawnerThreadCount) })
-	getGatewayQueue = sync.OnceValue(func() chan<- func() { return startSpawnerThreads(1) })
-)
+var getSpawnQueue = sync.OnceValue(func() chan<- func() { return startSpawnerThreads(spawnerThreadCount) })
+
+// mainThreadQueue starts the gateways, and runs ExecuteSupervisor. execve ends every other thread, and with it the
+// processes that the thread has started. Its caller becomes the main thread, which is therefore the parent of inherited gateways.
+var mainThreadQueue = make(chan func())
+
+// ServeMainThread never returns. A program that calls RunLocal or RunMachine must call it on its main thread.
+func ServeMainThread() {
+	for task := range mainThreadQueue {
+		task()
+	}
+}
 
 // startSpawnerThreads never releases the threads, because the kernel sends Pdeathsig when the parent thread exits, not the parent process.
 func startSpawnerThreads(count int) chan<- func() {

@@ -166,7 +166,11 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	for _, node := range s.nodes {
 		running.startNode(groupContext, node)
 	}
-	reapInheritedChildren()
+	if s.gateways.adoptInheritedGateways(); len(s.selectNodes(s.cluster.Load())) == 0 { // No gateway starts.
+		if err := s.gateways.stopInheritedGateways(""); err != nil {
+			s.Logger.Warn("cannot stop the previous gateway", "cause", err)
+		}
+	}
 	s.startGateways(groupContext)
 	defer func() { s.stopGateways(context.Cause(ctx)) }()
 	group.Go(func() error {
