@@ -62,7 +62,7 @@ type session struct {
 	// isOrphaned is explained at maxOrphanAge.
 	isOrphaned bool
 
-	hasHadReply, requiresQuorum, isScheduled, isClosed bool
+	hasHadReply, hasSentScript, requiresQuorum, isScheduled, isClosed bool
 }
 
 // QueueRequest implements server.Session.
@@ -115,6 +115,7 @@ func (s *session) pushRequest(r *request) {
 	if s.tail = r; s.nextAdmitted == nil {
 		s.nextAdmitted = r
 	}
+	s.hasSentScript = s.hasSentScript || r.isScript
 	s.requestCount++
 	s.dataSize += len(r.data)
 	s.replySize += len(r.reply)

@@ -87,12 +87,14 @@ type GatewaySession interface {
 	ImportState(state SessionState)
 }
 
-// SessionState is what a GatewaySession knows of the input that its connection has not parsed.
+// SessionState is what a GatewaySession knows of its client.
 type SessionState struct {
-	// InputAge is the time for which the oldest of that input may have waited.
+	// InputAge is the time for which the oldest unparsed input may have waited.
 	InputAge time.Duration
 	// IsOrphaned is true if the client has closed while a request waited.
 	IsOrphaned bool
+	// HasNoScripts is true if the client has sent no script. A predecessor of 0.4.0 does not state it.
+	HasNoScripts bool
 }
 
 // DataRequest is a valid read or write. It and its slices are valid only during Session.QueueRequest.

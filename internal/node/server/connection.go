@@ -58,7 +58,7 @@ type connection struct {
 	transaction         *transaction
 	awaitsLocalCommands bool
 
-	// storedDigests is nil unless the connection is adopted. It holds the scripts that addQueuedReply has found in the shards.
+	// storedDigests is nil unless the connection was adopted after a script. It holds the scripts that addQueuedReply has found in the shards.
 	storedDigests map[string]bool
 
 	// streamRead is the unanswered XREAD, or nil.

@@ -45,6 +45,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewEncodedField(9, func(s *connectionState) **relayState { return &s.relay }, appendRelayState, readRelayState),
 	wire.NewUintField(10, math.MaxInt64, func(s *connectionState) *time.Duration { return &s.session.InputAge }),
 	wire.NewBoolField(11, func(s *connectionState) *bool { return &s.session.IsOrphaned }),
+	wire.NewBoolField(12, func(s *connectionState) *bool { return &s.session.HasNoScripts }),
 }
 
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.
@@ -104,7 +105,9 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.setClient(state.name, state.version)
 		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
-		c.storedDigests = map[string]bool{}
+		if !state.session.HasNoScripts {
+			c.storedDigests = map[string]bool{}
+		}
 		c.adoptRelay(state.relay)
 		c.importSession(state.session)
 		c.ScheduleAdvance() // This server may have a successor already.
