@@ -100,7 +100,7 @@ func TestDelayedCommitIsInTheStateOrInTheChanges(t *testing.T) {
 		h.synchronizeArchive(0)
 	}
 	h.leaderSkew = startTime - h.now
-	h.setValue("a", "delayed")
+	h.setValue("b", "delayed")
 	h.synchronizeArchive(0)
 	for target := startTime; target <= h.now; target += 143 {
 		h.requireEachRecordOnce(target)
@@ -112,9 +112,9 @@ func TestStampThatIsSlightlyOutOfOrderIsNotAmbiguous(t *testing.T) {
 	h.writeSample()
 	h.advanceTime(10)
 	expected, target := h.getHashes(), h.now
-	h.setValue("a", "first")
+	h.setValue("b", "first")
 	h.leaderSkew = -2
-	h.setValue("a", "second")
+	h.setValue("b", "second")
 	h.synchronizeArchive(0)
 	h.requireRestored(target, expected)
 	h.requireEachRecordOnce(target)
@@ -202,7 +202,7 @@ func TestWriterWaitsForAnAbsentVolume(t *testing.T) {
 	h := newHarness(t)
 	h.writeSample()
 	expected := h.listRestorable()
-	h.setValue("a", "2")
+	h.setValue("b", "2")
 	h.readFeeds()
 	mountPoint, next := &memoryStore{}, h.takeSegment()
 	h.Store = mountPoint
