@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -140,9 +141,14 @@ func (e executor) executeAll(ctx context.Context, records []Record) error {
 	})
 }
 
+// isOtherType reports whether err describes the stored value.
 func isOtherType(err error) bool {
+	return hasErrorPrefix(err, "ERR value is not an integer", "WRONGTYPE", "ERR the spent amount does not fit")
+}
+
+func hasErrorPrefix(err error, prefixes ...string) bool {
 	refusal, isReply := errors.AsType[*client.ServerError](err)
-	return isReply && (strings.HasPrefix(refusal.Message, "ERR value is not an integer") || strings.HasPrefix(refusal.Message, "WRONGTYPE"))
+	return isReply && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(refusal.Message, prefix) })
 }
 
 // selectFailure prefers an error that a retry does not change, such as OOM or NOPERM.

@@ -126,7 +126,7 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 			if arguments = append(arguments, wordSet, []byte(record.Key), []byte(record.Value), wordNX); ttl > 0 {
 				arguments = append(arguments, wordPX, strconv.AppendInt(nil, ttl, 10))
 			}
-			if record.Limit != "" {
+			if record.hasOwnLimit() { // LIMIT needs feature version 4.
 				arguments = append(arguments, wordLimit, []byte(record.Limit))
 			}
 			return arguments
@@ -149,6 +149,7 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 	addProgress := r.BeginPhase("compared", totalCount)
 	compareBatch := func(ctx context.Context, current *batch) error {
 		current.outcomes = make([]Outcome, len(current.records))
+		storesLimits := true
 		reader := executor{
 			store: r.Store, timeout: r.Timeout,
 			appendArguments: func(arguments [][]byte, record *Record) [][]byte {
@@ -158,7 +159,7 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 				if record.IsHash {
 					return append(arguments, []byte("HGETALL"), []byte(record.Key))
 				}
-				if record.Limit != "" {
+				if record.hasOwnLimit() || record.Limit != "" && storesLimits {
 					return append(arguments, wordBalance, []byte(record.Key))
 				}
 				return append(arguments, wordGet, []byte(record.Key))
@@ -167,7 +168,12 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 				current.outcomes[index] = r.compareValue(&current.records[index], reply)
 			},
 		}
-		return reader.executeAll(ctx, current.records)
+		err := reader.executeAll(ctx, current.records)
+		// During an upgrade, a shard that lacks BALANCE has no limit that differs from its value.
+		if storesLimits = !hasErrorPrefix(err, "ERR unknown command", "ERR unsupported feature version"); !storesLimits {
+			err = reader.executeAll(ctx, current.records)
+		}
+		return err
 	}
 	return r.forEachBatch(ctx, Position{}, compareBatch, func(current *batch) error {
 		for index, outcome := range current.outcomes {

@@ -29,6 +29,8 @@ type Record struct {
 	Unsupported string
 }
 
+func (r *Record) hasOwnLimit() bool { return r.Limit != "" && r.Limit != r.Value }
+
 // CheckLimits returns an error if the cluster would refuse a key with these sizes in bytes and this ttl.
 func CheckLimits(keySize, valueSize int, ttl time.Duration) error {
 	switch {

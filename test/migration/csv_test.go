@@ -127,3 +127,13 @@ func TestKilledExportResumesAndIsImportedExactly(t *testing.T) {
 	require.InEpsilon(t, 3600, target.executeCommand("TTL", "b").Integer, 0.05)
 	require.EqualValues(t, -1, target.executeCommand("TTL", "1").Integer)
 }
+
+func TestEveryStatedLimitIsCompared(t *testing.T) {
+	f := startFixture(t, testcluster.Options{})
+	f.executeCommand("SET", "other", "100", "LIMIT", "500", "ID", "set")
+	f.executeCommand("SET", "overflow", "1", "ID", "set")
+	f.executeCommand("DECRBY", "overflow", "9223372036854775807")
+	f.executeCommand("DECR", "overflow")
+	path := f.writeFile("cards.csv", "card,limit,available\nother,100,100\nnew,100,100\noverflow,1,1\n")
+	f.requireImportFailure("1 equal, 2 different", path, "--limit-column", "limit")
+}

@@ -84,9 +84,9 @@ func TestKilledImportFromClusterResumes(t *testing.T) {
 	f, port, ctx := startFixture(t, testcluster.Options{}), testcluster.ReservePorts(t, 1), t.Context()
 	var primaries []*redis.Client
 	for index := range primaryCount {
-		primary := startServer(t, program, port+index, "", "--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(port+primaryCount+index))
+		primary := startServer(t, program, port+index, "", "--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(port+primaryCount+index), "--cluster-databases", "2")
 		require.NoError(t, primary.ClusterAddSlotsRange(ctx, index*slotsPerPrimary, (index+1)*slotsPerPrimary-1).Err())
-		require.NoError(t, primary.Do(ctx, "ACL", "SETUSER", "reader", "on", ">secret", "~*", "+@read", "+info", "+cluster|slots").Err())
+		require.NoError(t, primary.Do(ctx, "ACL", "SETUSER", "reader", "on", ">secret", "~*", "+@read", "+info", "+cluster|slots", "+select").Err())
 		primaries = append(primaries, primary)
 	}
 	address := "redis://reader:secret@" + formatAddress(port)
@@ -112,4 +112,20 @@ func TestKilledImportFromClusterResumes(t *testing.T) {
 	require.NoError(t, source.Incr(ctx, "new").Err())
 	f.requireImportFailure("1 different, 1 missing", address)
 	f.requireValue("card:7", "7")
+
+	// The key foo has slot 12182, which is not on the server that the URL names.
+	require.NoError(t, primaries[1].Eval(ctx, "redis.call('select', 1) return redis.call('set', KEYS[1], 1)", []string{"foo"}).Err())
+	f.requireImportFailure("db0, db1", address)
+	f.requireImport("1 equal", address+"/1")
+}
+
+func TestKeysMayExpireDuringAnImport(t *testing.T) {
+	f, port, ctx := startFixture(t, testcluster.Options{}), testcluster.ReservePorts(t, 1), t.Context()
+	server := startServer(t, findServerProgram(t), port, "")
+	// One hash expires in each millisecond, and a paused server keeps counting it.
+	require.NoError(t, server.Eval(ctx, `for index = 1, 20000 do redis.call('hset', index, 'a', 1) redis.call('pexpire', index, index) end
+		return redis.call('set', 'card', 5)`, nil).Err())
+	require.NoError(t, server.Do(ctx, "CLIENT", "PAUSE", "600000", "WRITE").Err())
+	f.requireImport("0 different, 0 missing", "redis://"+formatAddress(port))
+	f.requireValue("card", "5")
 }

@@ -1,9 +1,11 @@
 package csvfile
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +27,9 @@ const (
 	encodingBase64 = "base64"
 	// encodingHash marks a value of formatHash. A space and encodingBase64 may follow.
 	encodingHash = "hash"
+
+	// A checksum starts with a letter, so that a spreadsheet does not take it for a number. That of release 0.4.0 omits the expiry time.
+	checksumPrefix, firstChecksumPrefix = "y", "x"
 )
 
 // FormatRow returns the fields of a record. balance is nil unless the value is an integer. The checksum proves to an
@@ -44,7 +49,23 @@ func FormatRow(record migrate.Record, balance *kv.Balance) []string {
 			fields[3] = strconv.FormatInt(spent, 10)
 		}
 	}
-	return append(fields, formatTime(record.ExpiryTime), encoding, computeChecksum(fields[0], fields[1], fields[2], fields[4], encoding))
+	expiry := formatTime(record.ExpiryTime)
+	return append(fields, expiry, encoding, computeChecksum(checksumPrefix, fields[0], fields[1], fields[2], fields[4], encoding, expiry))
+}
+
+// CountExportedRows verifies each row of the export at path.
+func CountExportedRows(ctx context.Context, path string) (rowCount int64, err error) {
+	file, err := Open(path, Options{ReleasesHolds: true})
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	file.acceptsOverflow = true
+	err = file.forEachRecord(ctx, 0, nil, func(migrate.Record) error {
+		rowCount++
+		return nil
+	})
+	return rowCount, err
 }
 
 // FormatHoldRow returns the fields of one share of hold.
@@ -68,9 +89,12 @@ func encodeFields(fields []string) (encoding string) {
 	return encodingBase64
 }
 
+// formulaPattern matches the start of a formula in a cell. A spreadsheet may also start a cell at another delimiter.
+var formulaPattern = regexp.MustCompile(`^ *[-=+@]|[;|] *[-=+@"]`)
+
 // needsEncoding is true for text that CSV does not preserve, or that a spreadsheet would evaluate as a formula.
 func needsEncoding(text string) bool {
-	isFormula := text != "" && strings.IndexByte("=+-@", text[0]) >= 0 && (text[0] != '-' || !isDigits(text[1:]))
+	isFormula := strings.ContainsAny(text, `-=+@"`) && !isDigits(strings.TrimPrefix(text, "-")) && formulaPattern.MatchString(text)
 	return isFormula || strings.ContainsFunc(text, isInvisible)
 }
 
@@ -81,14 +105,14 @@ func formatTime(instant time.Time) string {
 	return instant.UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-// computeChecksum starts with a letter, so that a spreadsheet does not take it for a number.
-func computeChecksum(fields ...string) string {
-	return "x" + strconv.FormatUint(xxhash.Sum64String(strings.Join(fields, "\n"))>>32, 16)
+func computeChecksum(prefix string, fields ...string) string {
+	return prefix + strconv.FormatUint(xxhash.Sum64String(strings.Join(fields, "\n"))>>32, 16)
 }
 
-// decodeExported completes record, whose Key, Value and Limit are the fields of a row of FormatRow.
-func decodeExported(record *migrate.Record, held, encoding, checksum string) error {
-	if checksum != "" && checksum != computeChecksum(record.Key, record.Value, record.Limit, held, encoding) {
+// decodeExported completes record, whose Key, Value and Limit are the fields of a row of FormatRow. expiry joins the row's TTL and expiry time.
+func decodeExported(record *migrate.Record, held, expiry, encoding, checksum string) error {
+	fields := []string{record.Key, record.Value, record.Limit, held, encoding}
+	if checksum != "" && checksum != computeChecksum(checksumPrefix, append(fields, expiry)...) && checksum != computeChecksum(firstChecksumPrefix, fields...) {
 		return errors.New("the row has changed since the export; if that is intended, clear its leasekv_checksum")
 	}
 	encoding, record.IsHash = strings.CutPrefix(encoding, encodingHash)

@@ -12,13 +12,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
 	"github.com/bellhaven-pay/leasekv/internal/migrate"
@@ -53,9 +53,9 @@ type File struct {
 	file     *os.File
 	info     os.FileInfo
 	encoding encoding.Encoding
-	// hasBareCarriageReturns is true if lines end with CR alone.
-	hasBareCarriageReturns bool
-	layout                 layout
+	// acceptsOverflow accepts a spent amount beyond 64 bits, which decrements can cause but SET refuses.
+	acceptsOverflow bool
+	layout          layout
 }
 
 // Open determines the delimiter and the columns of the file at path.
@@ -96,17 +96,16 @@ func (f *File) readLayout() error {
 	if bytes.HasPrefix(sample, []byte("PK\x03\x04")) {
 		return errors.New("the file is a workbook or a ZIP archive; save it as CSV")
 	}
-	if firstLine, _, _ := bytes.Cut(sample, []byte("\n")); !isDecoded(string(firstLine)) {
+	if firstLine := firstLinePattern.Find(sample); !isDecoded(string(firstLine)) {
 		return fmt.Errorf("line 1: %w", errEncoding)
-	}
-	if f.hasBareCarriageReturns = !bytes.ContainsRune(sample, '\n'); f.hasBareCarriageReturns {
-		sample = bytes.ReplaceAll(sample, []byte("\r"), []byte("\n"))
 	}
 	if f.layout, err = findLayout(sample, f.options); err != nil || f.options.ValueColumn != "" {
 		return err
 	}
 	return f.layout.checkValueIsUnambiguous(sample)
 }
+
+var firstLinePattern = regexp.MustCompile(`^[^\r\n]*`)
 
 var errEncoding = errors.New("the text has a NUL or an invalid character; save the file as CSV UTF-8, or set --encoding, for example to windows-1252 or utf-16le")
 
@@ -136,21 +135,13 @@ func (f unchangedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f *File) newTextReader() io.Reader {
 	decoder := unicode.BOMOverride(f.encoding.NewDecoder())
-	if f.hasBareCarriageReturns {
-		decoder = transform.Chain(decoder, runes.Map(func(character rune) rune {
-			if character == '\r' {
-				return '\n'
-			}
-			return character
-		}))
-	}
 	// After the byte-order mark of UTF-8, BOMOverride passes invalid bytes on.
 	return transform.NewReader(f.newByteReader(), transform.Chain(decoder, unicode.UTF8.NewDecoder()))
 }
 
 // forEachRow calls visit for each row that is not blank. It adds the line to an error.
 func forEachRow(text io.Reader, delimiter rune, visit func(fields []string, line int) error) error {
-	limited := &io.LimitedReader{R: text}
+	limited := &io.LimitedReader{R: &rowNormalizer{source: text, keepsSpaces: delimiter == ' '}}
 	reader := csv.NewReader(limited)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
 	for line := 0; ; {

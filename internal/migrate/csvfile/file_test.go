@@ -57,6 +57,14 @@ func TestEverySpellingGivesTheSameRecords(t *testing.T) {
 		encodeUTF16(t, unicode.LittleEndian, unicode.IgnoreBOM, plain):                             {Encoding: "utf-16le"},
 		"zo\xeb,123450\nb,-700": {Encoding: "windows-1252"},
 		"key,value,expires_at\nzoë,123450.0,2030-01-31 23:00:00+01\nb,\u2212700.00,\n": {DecimalMark: "."},
+		"key,value,note\rzoë,123450,\"a\nb\"\rb,-700,c\n":                              {},
+		"key,value\nzoë,123450\rb,-700\r\n":                                            {},
+		"sep=;\rzoë;123450\rb;-700":                                                    {},
+		"key, value, note\n \"zoë\" , \"123450\", \"a, \"\" b\" \nb, -700, c ":         {},
+		"key\tnote\tvalue\nzoë\t\t \"123450\"\nb\t\t-700\n":                            {},
+		"key value\n\"zoë\" \"123450\"\nb -700\n":                                      {Delimiter: " "},
+		"key,value,note\nzoë,123450,x|id|amount|y\nb,-700,\n":                          {},
+		"Card,2027\nzoë,123450\nb,-700\n":                                              {KeyColumn: "card", ValueColumn: "2027"},
 		"sep=;\r\nzoë;123450\r\nb;-700\r\n":                                            {},
 		"Limits, May;;\n;;\n Card Number ;LIMIT;\n zoë ; 123450;\n\nb;-700;\n;;\n":     {},
 		"note,balance,id\n\"a, \"\"b\"\"\nc\",\"123450\",\"zoë\"\n,-700,b\n":           {},
@@ -73,7 +81,8 @@ func TestEverySpellingGivesTheSameRecords(t *testing.T) {
 func TestAlteredOrAmbiguousRowIsReportedWithItsLine(t *testing.T) {
 	for row, expected := range map[string]string{
 		"4.11111E+15,1": "scientific", `"4,11111E+15",1`: "scientific", "4111111111111110,1": "check digit", `"4,111,111",1`: "thousands",
-		"4111 1111 1111 1111,1": "formatted card", "42.0,1": "decimal number", "1-Feb,1": "date", "####,1": "error value", "'0042,1": "quote",
+		"4111 1111 1111 1111,1": "formatted card", "42.0,1": "decimal number", "1-Feb,1": "date", "2027-01-10,1": "date", "2027/1/10 00:00,1": "date", "01. Feb,1": "date", `"a" "b",1`: `"`,
+		"8123456789017,1": "leading zeros", "####,1": "error value", "'0042,1": "quote",
 		"42,1": "leading zeros", "a\u200b,1": "invisible", "Total,1": "total", ",1": "empty", "key,value": "header", "5555555555554444,1": "also on line 2",
 		"a,1.234": "not an integer", "a,1,234": "3 fields", "a": "1 fields", "a,": "value is empty", "a,1.2E+11": "scientific", "a,(5)": "not an integer",
 		"a,9223372036854775808": "64-bit", "a,1234567890123450": "rounded", "\xeb,1": "--encoding", `a"b,1`: `"`, `"a,1`: `"`,
@@ -91,7 +100,9 @@ func TestAlteredOrAmbiguousRowIsReportedWithItsLine(t *testing.T) {
 func TestUnusableFileIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
 		"": "no row", "key,value\n": "no row", "PK\x03\x04": "workbook", "a;1,50\n": "--delimiter", "Karte,Betrag\na,1\n": "--key-column",
-		"a\nb,1\n": "--key-column", "a,N/A\nb,1\n": "--key-column", "card,limit,balance\na,1,2\n": `["limit" "balance"]`,
+		"a;Standard;1500,50\n": "--delimiter", "a;EUR 100,50\n": "--delimiter", "a\tb\t1,5\n": "--delimiter", "Card,2027\na,1\n": "--key-column",
+		"4222222222222,1\n18123456789023,1\n": "leading zeros",
+		"a\nb,1\n":                            "--key-column", "a,N/A\nb,1\n": "--key-column", "card,limit,balance\na,1,2\n": `["limit" "balance"]`,
 		"key,value,ttl\na,1,0\n": "TTL", "key,value,ttl\na,1,4000000000\n": "TTL", "key,value,expires_at\na,1,01/02/2030\n": "zone",
 		"key,value\n\"" + strings.Repeat("a,1\n", maxRowSize/2): "unclosed quote", ExportHeader + "a,1,,,,,,x0\n": "changed since the export",
 	} {
@@ -129,7 +140,7 @@ func TestAmountIsNeverRoundedOrReadWithTheOtherDecimalMark(t *testing.T) {
 
 func TestIntactNumericKeysAreAccepted(t *testing.T) {
 	for content, options := range map[string]Options{
-		"5105105105105100,1\n378282246310005,1\n": {}, "0042,1\n12345,1\n": {}, "1000000000000010,1\n1000000000000011,1\n": {},
+		"5105105105105100,1\n378282246310005,1\n": {}, "4222222222222,1\n30569309025904,1\n4111111111111111,1\n4111111111111112,1\n": {}, "0042,1\n12345,1\n": {}, "1000000000000010,1\n1000000000000011,1\n": {},
 		"1,1\n10,1\n4E+15,1\n": {HasVerbatimKeys: true},
 	} {
 		_, err := parseContent(t, content, options)
@@ -184,4 +195,12 @@ func TestDescriptionNamesEveryColumn(t *testing.T) {
 		require.Contains(t, file.Describe(), `keys in "key", values in "value", expiry times in "`+name+`", "note" ignored`)
 		file.Close()
 	}
+}
+
+func TestDescriptionIsMaskedAndBounded(t *testing.T) {
+	file, err := Open(writeFile(t, "key,value"+strings.Repeat(",4111111111111111", 1000)+"\n"), Options{})
+	require.NoError(t, err)
+	defer file.Close()
+	require.NotContains(t, file.Describe(), "11111")
+	require.Contains(t, file.Describe(), "and 980 more")
 }

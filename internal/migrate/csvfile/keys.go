@@ -24,6 +24,7 @@ var alteredKeyPatterns = []struct {
 	{regexp.MustCompile(`^\d[\d.,'\p{Zs}]*[.,]00$|^\d+[.,]\d+$`), "is formatted as a decimal number"},
 	{regexp.MustCompile(`^\d{4}([-\p{Zs}]\d{3,6}){2,4}$`), "is a formatted card number"},
 	{regexp.MustCompile(`^\d\d?[-/.]([A-Z][a-z]{2}([-/.]\d{2,4})?|\d\d?[-/.]\d{2,4})$|^(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)-\d\d$`), "is formatted as a date"},
+	{regexp.MustCompile(`^(19|20)\d\d[-/.](0?[1-9]|1[0-2])[-/.][0-3]?\d([ T]\d\d?:\d\d.*)?$|^\d\d?\.? \p{Lu}\p{Ll}{2}( \d{2,4})?$`), "is formatted as a date"},
 	{regexp.MustCompile(`^(##+|#N/A|#[A-Z/0]+[!?])$`), "is the error value of a spreadsheet"},
 	{regexp.MustCompile(`^['"=]`), "starts with a quote or is a formula"},
 }
@@ -46,8 +47,10 @@ type keyOccurrence struct {
 
 // keyStatistics finds the damage to numeric keys that no single row shows.
 type keyStatistics struct {
-	shortest, longest keyOccurrence
-	hasLeadingZero    bool
+	// shortest excludes the card numbers, whose lengths differ by issuer.
+	shortest, shortestCard, longest keyOccurrence
+	// isLongestCard is true if a card number has the length of longest.
+	hasLeadingZero, isLongestCard bool
 	// rounded is the first key that may be rounded and has a wrong check digit.
 	rounded keyOccurrence
 	// hasOtherLongKey is true if a long key is neither rounded nor a card number, so that check digits prove nothing.
@@ -83,13 +86,17 @@ func (s *keyStatistics) checkKey(key string, line int) error {
 func (s *keyStatistics) addNumber(number keyOccurrence) {
 	s.hasLeadingZero = s.hasLeadingZero || len(number.key) > 1 && number.key[0] == '0'
 	if len(number.key) > len(s.longest.key) {
-		s.longest = number
+		s.longest, s.isLongestCard = number, false
 	}
-	if isCardNumber(number.key) { // Their lengths differ, and none starts with a zero.
+	isValid, shortest := isCardNumber(number.key), &s.shortest
+	if isValid && issuerPattern.MatchString(number.key) {
+		s.isLongestCard, shortest = s.isLongestCard || len(number.key) == len(s.longest.key), &s.shortestCard
+	}
+	if shortest.line == 0 || len(number.key) < len(shortest.key) {
+		*shortest = number
+	}
+	if isValid {
 		return
-	}
-	if s.shortest.line == 0 || len(number.key) < len(s.shortest.key) {
-		s.shortest = number
 	}
 	if !mayBeRounded(number.key) {
 		s.hasOtherLongKey = s.hasOtherLongKey || len(number.key) > spreadsheetDigitCount
@@ -97,6 +104,9 @@ func (s *keyStatistics) addNumber(number keyOccurrence) {
 		s.rounded = number
 	}
 }
+
+// issuerPattern matches the prefixes with which cards of each length are issued. A leading zero does not change a check digit.
+var issuerPattern = regexp.MustCompile(`^(4\d{12}|(30|36|38|39)\d{12}|3[47]\d{13}|[1-9]\d{15}|[2-6]\d{16,18})$`)
 
 // isCardNumber verifies the length and the Luhn check digit.
 func isCardNumber(digits string) bool {
@@ -111,6 +121,9 @@ func isCardNumber(digits string) bool {
 
 // checkNumbers must follow the last call of checkKey.
 func (s *keyStatistics) checkNumbers() error {
+	if !s.isLongestCard && s.shortestCard.line != 0 && (s.shortest.line == 0 || len(s.shortestCard.key) < len(s.shortest.key)) {
+		s.shortest = s.shortestCard
+	}
 	switch {
 	case s.rounded.line != 0 && !s.hasOtherLongKey:
 		return fmt.Errorf("line %d: the key has a wrong check digit and only zeros after digit %d, where spreadsheets round; %s", s.rounded.line, spreadsheetDigitCount, keyRemedy)

@@ -71,16 +71,23 @@ func (l *layout) describeColumns() string {
 			text += fmt.Sprintf(", expiry times in %q", l.header[index])
 		}
 	}
+	var ignored []string
 	for index, name := range l.header {
 		if name != "" && !slices.Contains(l.indexes[:], index) {
-			text += fmt.Sprintf(", %.40q ignored", name)
+			ignored = append(ignored, name)
 		}
+	}
+	for _, name := range maskFields(ignored) {
+		text += fmt.Sprintf(", %.40q ignored", name)
+	}
+	if len(ignored) > maxListedFieldCount {
+		text += fmt.Sprintf(", and %d more", len(ignored)-maxListedFieldCount)
 	}
 	return text
 }
 
 // delimiterLinePattern matches the first line with which Excel is told the delimiter.
-var delimiterLinePattern = regexp.MustCompile(`^"?sep=(.)"?\r?\n`)
+var delimiterLinePattern = regexp.MustCompile(`^"?sep=(.)"?[\r\n]`)
 
 // findLayout returns the only layout that fits the beginning of a file.
 func findLayout(sample []byte, options Options) (layout, error) {
@@ -97,22 +104,31 @@ func findLayout(sample []byte, options Options) (layout, error) {
 	var candidates []layout
 	var best firstRow
 	var bestErr error
+	rows := map[rune]firstRow{}
 	for _, delimiter := range delimiters {
 		row := findFirstRow(sample, delimiter, skippedCount, options)
 		candidate, err := row.resolveColumns(options)
-		if err == nil {
+		if rows[delimiter] = row; err == nil {
 			candidates = append(candidates, candidate)
 		} else if bestErr == nil || row.isBetterThan(best) {
 			best, bestErr = row, err
 		}
 	}
-	switch len(candidates) {
-	case 0:
+	if len(candidates) == 0 {
 		return layout{}, bestErr
-	case 1:
-		return candidates[0], nil
 	}
-	return layout{}, fmt.Errorf("line %d: both %q and %q could be the delimiter; set --delimiter", skippedCount+1, candidates[0].delimiter, candidates[1].delimiter)
+	slices.SortStableFunc(candidates, func(left, right layout) int { return rows[left.delimiter].line - rows[right.delimiter].line })
+	first, row := candidates[0], rows[candidates[0].delimiter]
+	for _, delimiter := range delimiters {
+		other := rows[delimiter]
+		isCandidate := slices.ContainsFunc(candidates[1:], func(candidate layout) bool { return candidate.delimiter == delimiter })
+		// A recognized header is no title. Without one, only the key shows that a delimiter has split a number instead of the row.
+		splitsKey := first.header == nil && delimiter != first.delimiter && other.line == row.line && strings.ContainsRune(row.fields[first.indexes[columnKey]], delimiter)
+		if splitsKey || isCandidate && (first.header == nil || other.line == row.line) {
+			return layout{}, fmt.Errorf("line %d: both %q and %q could be the delimiter; set --delimiter", row.line, first.delimiter, delimiter)
+		}
+	}
+	return first, nil
 }
 
 // firstRow is the header, or else the first row with several fields.
@@ -178,7 +194,9 @@ func (r firstRow) resolveColumns(options Options) (layout, error) {
 	if !isNumbered && options.KeyColumn+options.ValueColumn == "" && l.fieldCount == 2 && numberPattern.MatchString(strings.TrimSpace(r.fields[1])) {
 		numbers, isNumbered = [2]int{0, 1}, true
 	}
-	if isNumbered && !r.followsTitle && max(numbers[0], numbers[1]) < len(r.fields) && min(l.indexes[columnKey], l.indexes[columnValue]) == noColumn {
+	// The name of the other column may be a number, such as a year.
+	namesKey := isNumbered && numbers[0] == l.indexes[columnKey] && !options.HasVerbatimKeys
+	if isNumbered && !namesKey && !r.followsTitle && max(numbers[0], numbers[1]) < len(r.fields) && min(l.indexes[columnKey], l.indexes[columnValue]) == noColumn {
 		l.indexes = [...]int{numbers[0], numbers[1], noColumn, noColumn, noColumn, noColumn, noColumn, noColumn}
 		l.header, l.lastSkippedLine, l.fieldCount = nil, r.line-1, max(l.fieldCount, numbers[0]+1, numbers[1]+1)
 	}
@@ -222,10 +240,11 @@ func (l *layout) matchNames(options Options) error {
 	return nil
 }
 
+const maxListedFieldCount = 20
+
 // maskFields returns the first fields of a row for a message.
 func maskFields(fields []string) (masked []string) {
-	const maxCount = 20
-	for _, field := range fields[:min(len(fields), maxCount)] {
+	for _, field := range fields[:min(len(fields), maxListedFieldCount)] {
 		masked = append(masked, migrate.MaskDigits(field))
 	}
 	return masked

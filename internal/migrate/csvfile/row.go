@@ -20,17 +20,17 @@ func (f *File) parseRow(fields []string, line int, keys *keyStatistics) (record 
 		return record, fmt.Errorf("the row has %d fields, expected %d; a field that contains %q needs quotes", len(fields), l.fieldCount, l.delimiter)
 	}
 	record = migrate.Record{Key: l.getField(fields, columnKey), Value: l.getField(fields, columnValue), Limit: l.getField(fields, columnLimit), Line: line}
-	held := l.getField(fields, columnHeld)
+	held, ttlText, expiryText := l.getField(fields, columnHeld), strings.TrimSpace(l.getField(fields, columnTTL)), strings.TrimSpace(l.getField(fields, columnExpiry))
 	if checksum, encoding := l.getField(fields, columnChecksum), l.getField(fields, columnEncoding); checksum != "" || encoding != "" {
-		err = decodeExported(&record, held, encoding, checksum)
+		err = decodeExported(&record, held, ttlText+expiryText, encoding, checksum)
 	} else {
 		err = f.interpretFields(&record, keys)
 	}
 	if err == nil {
-		err = cmp.Or(f.options.releaseHolds(&record, held), normalizeLimit(&record))
+		err = cmp.Or(f.options.releaseHolds(&record, held), f.checkLimit(&record))
 	}
 	if err == nil {
-		err = parseExpiry(&record, strings.TrimSpace(l.getField(fields, columnTTL)), strings.TrimSpace(l.getField(fields, columnExpiry)))
+		err = parseExpiry(&record, ttlText, expiryText)
 	}
 	if err != nil {
 		return record, err
@@ -67,15 +67,13 @@ func (f *File) interpretFields(record *migrate.Record, keys *keyStatistics) (err
 	return err
 }
 
-// normalizeLimit validates the limit of record, and removes one that equals the value.
-func normalizeLimit(record *migrate.Record) error {
-	if record.Limit == "" || record.Limit == record.Value {
-		record.Limit = ""
+func (f *File) checkLimit(record *migrate.Record) error {
+	if record.Limit == "" {
 		return nil
 	}
 	limit, isLimitValid := resp.ParseInteger([]byte(record.Limit))
 	available, isInteger := resp.ParseInteger([]byte(record.Value))
-	if _, isValid := (&kv.Balance{Limit: limit, Available: available}).ComputeSpent(); !isLimitValid || !isInteger || !isValid {
+	if _, isValid := (&kv.Balance{Limit: limit, Available: available}).ComputeSpent(); !isLimitValid || !isInteger || !isValid && !f.acceptsOverflow {
 		return errors.New("the limit, the value and their difference must be 64-bit integers")
 	}
 	return nil

@@ -202,16 +202,7 @@ func writeSynced(path string, write func(io.Writer) error) error {
 
 // verifyFile reads the file as an import does, which checks the checksum of each row.
 func verifyFile(ctx context.Context, path string, expectedCount int64) error {
-	file, err := csvfile.Open(path, csvfile.Options{ReleasesHolds: true})
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var rowCount int64
-	err = file.ReadRecords(ctx, migrate.Position{}, func(records []migrate.Record, _ migrate.Position) error {
-		rowCount += int64(len(records))
-		return nil
-	})
+	rowCount, err := csvfile.CountExportedRows(ctx, path)
 	if err == nil && rowCount != expectedCount {
 		err = fmt.Errorf("%s has %d rows, but the shards have %d keys", path, rowCount, expectedCount)
 	}

@@ -50,7 +50,7 @@ func Open(ctx context.Context, address string, options Options) (*Source, error)
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := listPrimaries(ctx, *settings, namesDatabase)
+	addresses, err := listPrimaries(ctx, *settings)
 	if err != nil {
 		return nil, fmt.Errorf("source %s: %w", settings.Addr, err)
 	}
@@ -63,6 +63,11 @@ func Open(ctx context.Context, address string, options Options) (*Source, error)
 		info := primary.InfoMap(ctx)
 		if err = info.Err(); err == nil && info.Item("Replication", "role") != "master" {
 			err = fmt.Errorf("it is a replica, whose values can be stale; use its primary, %s", net.JoinHostPort(info.Item("Replication", "master_host"), info.Item("Replication", "master_port")))
+		}
+		// A cluster of Valkey 9 can have several databases too.
+		databases := slices.Sorted(maps.Keys(info.Val()["Keyspace"]))
+		if err == nil && !namesDatabase && slices.ContainsFunc(databases, func(name string) bool { return name != "db0" }) {
+			err = fmt.Errorf("it has keys in %s; end the URL with the number of one database, such as /0", strings.Join(databases, ", "))
 		}
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("source %s: %w", address, err), s.Close())
@@ -87,7 +92,7 @@ func (s *Source) Describe() string {
 
 // checkPrimaries returns an error if keys may have moved to a server that was not scanned.
 func (s *Source) checkPrimaries(ctx context.Context) error {
-	addresses, err := listPrimaries(ctx, s.seed, true)
+	addresses, err := listPrimaries(ctx, s.seed)
 	if err == nil && !slices.Equal(addresses, s.addresses) {
 		err = fmt.Errorf("the source's primaries have changed from %v to %v", s.addresses, addresses)
 	}
@@ -136,7 +141,7 @@ func (o Options) configureTLS(config *tls.Config) error {
 	return nil
 }
 
-func listPrimaries(ctx context.Context, settings redis.Options, namesDatabase bool) ([]string, error) {
+func listPrimaries(ctx context.Context, settings redis.Options) ([]string, error) {
 	seed := redis.NewClient(&settings)
 	defer seed.Close()
 	info := seed.InfoMap(ctx)
@@ -147,9 +152,6 @@ func listPrimaries(ctx context.Context, settings redis.Options, namesDatabase bo
 		return nil, errors.New("it is a leasekv cluster; use backup and restore, which also copy holds and request IDs")
 	}
 	if info.Item("Cluster", "cluster_enabled") != "1" {
-		if databases := slices.Sorted(maps.Keys(info.Val()["Keyspace"])); !namesDatabase && slices.ContainsFunc(databases, func(name string) bool { return name != "db0" }) {
-			return nil, fmt.Errorf("it has keys in %s; end the URL with the number of one database, such as /0", strings.Join(databases, ", "))
-		}
 		return []string{settings.Addr}, nil
 	}
 	ranges, err := seed.ClusterSlots(ctx).Result() //nolint:staticcheck // Servers before Redis 7 lack CLUSTER SHARDS.

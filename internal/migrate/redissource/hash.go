@@ -24,7 +24,9 @@ func (p *page) describeOtherTypes(ctx context.Context, indexes []int) error {
 	}
 	var hashIndexes []int
 	for _, index := range indexes {
-		if record, name := &p.records[index], types[index].Val(); name != kv.TypeHash.String() {
+		if record, name := &p.records[index], types[index].Val(); name == "none" {
+			record.IsHash = true // It has expired, and fetchValues omits an empty hash.
+		} else if name != kv.TypeHash.String() {
 			record.Unsupported = "its type is " + name
 		} else if err := migrate.CheckHashLimits(int(lengths[index].Val()), 0); err != nil {
 			record.Unsupported = err.Error()
@@ -59,7 +61,7 @@ func (p *page) describeHashes(ctx context.Context, indexes []int) error {
 	// A server without HPTTL has no fields that expire.
 	err := executePipeline(ctx, pipeline, func(err error) bool { return redis.HasErrorPrefix(err, "unknown command") })
 	for index, command := range ttls {
-		if slices.ContainsFunc(command.Val(), func(ttl int64) bool { return ttl != -1 }) {
+		if slices.ContainsFunc(command.Val(), func(ttl int64) bool { return ttl >= 0 }) {
 			p.records[index].Unsupported = "a field of the hash has a TTL"
 		}
 	}

@@ -43,7 +43,8 @@ func (s *Source) forEachPage(ctx context.Context, position migrate.Position, vis
 	return s.checkPrimaries(ctx)
 }
 
-// scanPrimary compares a whole iteration with DBSIZE. SCAN can repeat keys, so only a lower count is an error.
+// scanPrimary compares the keys without a TTL in a whole iteration with the count of INFO. A server whose writes are paused
+// counts the expired keys, which SCAN omits. SCAN can repeat keys, so only a lower count is an error.
 func scanPrimary(ctx context.Context, primary *redis.Client, start migrate.Position, visit func(page) error) error {
 	var scannedCount int64
 	for position := start; position.Partition == start.Partition; {
@@ -56,19 +57,36 @@ func scanPrimary(ctx context.Context, primary *redis.Client, start migrate.Posit
 			position.Partition++
 		}
 		current.next = position
-		scannedCount += int64(len(keys))
 		if err := current.describeKeys(ctx, keys); err != nil {
 			return err
+		}
+		for _, record := range current.records {
+			if record.ExpiryTime.IsZero() {
+				scannedCount++
+			}
 		}
 		if err := visit(current); err != nil {
 			return err
 		}
 	}
-	keyCount, err := primary.DBSize(ctx).Result()
+	keyCount, err := countPersistentKeys(ctx, primary)
 	if err == nil && start.Offset == 0 && scannedCount < keyCount {
-		err = fmt.Errorf("SCAN returned %d keys, but DBSIZE is %d; stop the writers of the source", scannedCount, keyCount)
+		err = fmt.Errorf("SCAN returned %d keys without a TTL, but INFO counts %d; stop the writers of the source", scannedCount, keyCount)
 	}
 	return err
+}
+
+func countPersistentKeys(ctx context.Context, primary *redis.Client) (int64, error) {
+	info := primary.InfoMap(ctx, "keyspace")
+	line := info.Item("Keyspace", fmt.Sprint("db", primary.Options().DB))
+	if line == "" {
+		return 0, info.Err()
+	}
+	var keyCount, expiringCount int64
+	if _, err := fmt.Sscanf(line, "keys=%d,expires=%d", &keyCount, &expiringCount); err != nil {
+		return 0, fmt.Errorf("INFO keyspace has %q: %w", line, err)
+	}
+	return keyCount - expiringCount, nil
 }
 
 // executePipeline returns the first error that isExpected does not accept.
