@@ -147,3 +147,26 @@ func TestReplacementHalvesNoTransactionWithAScript(t *testing.T) {
 	c.runScript(fmt.Sprintf(transaction, strings.Repeat("0", 40), "ERR a replacement...", "closed..."))
 	loader.runScript("GET a => 2")
 }
+
+func TestScriptChangeThatReachesOnlySomeShardsIsUncertain(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1}), testcluster.NewContext(t)
+	first := dialServer(t, startGateway(t, cluster).address)
+	testcluster.WaitForValue(t, "OK", func() string { return first.executeCommand("SCRIPT FLUSH") })
+	c := dialServer(t, startGateway(t, cluster, "--retry-timeout", "3s").address)
+	c.runScript("GET a => nil")
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, []topology.Node{cluster.WaitForLeader(0)}))
+	c.runScript("SCRIPT FLUSH => UNCERTAIN...")
+}
+
+func TestGatewayWithoutASlotMapHoldsAScan(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
+	network := &stallingNetwork{t: t}
+	network.stall.Lock()
+	c := dialServer(t, runGateway(t, "--seeds", network.startProxy(cluster.GetAddresses()[0])).address)
+	c.sendCommands("PING", "SCAN 0", "DBSIZE")
+	actual := c.readReply()
+	network.stall.Unlock()
+	require.Equal(t, "PONG [0 []] 0", actual+" "+c.readReply()+" "+c.readReply())
+}

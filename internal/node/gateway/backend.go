@@ -24,8 +24,10 @@ type backend struct {
 	coarseTime time.Duration
 
 	// tracker and table are nil until the cluster has been found. shards has the indexes of table.Shards.
-	tracker      *discovery.Tracker
-	table        *routing.Table
+	tracker *discovery.Tracker
+	table   *routing.Table
+	// incarnation is that of the last server.Server.SetIncarnation.
+	incarnation  string
 	shards       []shardRoutes
 	cursors      *cursorCodec
 	hosts        hostCache

@@ -48,10 +48,25 @@ func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *rou
 	return tracker, table, err
 }
 
+// adoptIncarnation closes the connections that have pinned another incarnation than that of the tracker.
+func (w *worker) adoptIncarnation() {
+	w.backend.incarnation = w.backend.tracker.GetIncarnation()
+	w.server.SetIncarnation(w.backend.incarnation)
+}
+
+// verifyIdentity accepts no node of a restored cluster before adoptIncarnation, because the tracker follows it on another goroutine.
+func (b *backend) verifyIdentity(node routing.Identity, shard int) error {
+	err := b.tracker.VerifyIdentity(node, shard)
+	if err == nil && b.tracker.GetIncarnation() != b.incarnation {
+		return errors.New("the gateway has yet to close the connections of the previous incarnation")
+	}
+	return err
+}
+
 // AdoptTable implements discovery.Observer.
 func (g *gateway) AdoptTable(table *routing.Table) {
 	g.postToWorkers(func(w *worker) {
-		w.server.SetIncarnation(w.backend.tracker.GetIncarnation())
+		w.adoptIncarnation()
 		w.backend.adoptTable(table)
 	})
 }
@@ -67,7 +82,7 @@ func (g *gateway) GetLeader(shardIndex int) (address string) {
 // CloseConnections implements discovery.Observer.
 func (g *gateway) CloseConnections(cause error) {
 	g.postToWorkers(func(w *worker) {
-		w.server.SetIncarnation(w.backend.tracker.GetIncarnation())
+		w.adoptIncarnation()
 		w.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(cause) })
 	})
 }

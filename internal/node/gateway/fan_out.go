@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -84,11 +86,20 @@ func (f *fanOut) buildReply() []byte {
 			return nil
 		}
 		if r.reply[0] == byte(resp.KindError) {
-			return r.reply
+			return f.describeFailure(r.reply)
 		}
 		replies[index], _, _ = resp.ParseReply(r.reply) // It was parsed when it arrived.
 	}
 	return f.mergeReplies(replies)
+}
+
+// describeFailure takes the error of a part. A refusal is none of the whole if another shard may have executed its part.
+func (f *fanOut) describeFailure(reply []byte) []byte {
+	mayHaveExecuted := func(r *request) bool { return r.reply[0] != byte(resp.KindError) || r.isUncertain }
+	if cause, isRefusal := bytes.CutPrefix(reply, []byte("-"+refusalPrefix)); isRefusal && f.whole.class.IsWrite() && slices.ContainsFunc(f.parts, mayHaveExecuted) {
+		return append([]byte("-"+uncertainPrefix+"one shard has not executed it: "), cause...)
+	}
+	return reply
 }
 
 // abandonParts precedes the close of the session.
@@ -121,8 +132,10 @@ func (b *backend) listShardParts(arguments [][]byte) []part {
 
 func (s *session) queueForAllShards(source *server.DataRequest) {
 	class, arguments, mergeReplies := routing.Read, copyArguments(source), source.MergeReplies
-	if source.IsWrite() {
+	if source.IsDeduplicated() {
 		class = routing.DeduplicatedWrite
+	} else if source.IsWrite() {
+		class = routing.PlainWrite
 	}
 	s.queueFanOut(source, class, func() ([]part, mergeFunc) { return s.backend.listShardParts(arguments), mergeReplies })
 }

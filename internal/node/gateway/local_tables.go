@@ -64,7 +64,7 @@ func (b *backend) verifyLocalTables() {
 		if table.reader.IsClosed() { // A former leader has replaced its state.
 			b.local.removeTable(table)
 		}
-		table.isVerified = b.tracker != nil && b.tracker.VerifyIdentity(table.identity, shard) == nil
+		table.isVerified = b.tracker != nil && b.verifyIdentity(table.identity, shard) == nil
 	}
 	b.local.queue.ProbeClock()
 }

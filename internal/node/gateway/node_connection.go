@@ -136,7 +136,7 @@ func (c *nodeConnection) continueHandshake(reply resp.Reply) error {
 	if err != nil {
 		return err
 	}
-	if err := c.shard.backend.tracker.VerifyIdentity(identity, c.shard.number); err != nil {
+	if err := c.shard.backend.verifyIdentity(identity, c.shard.number); err != nil {
 		return err
 	}
 	info := nodeInfo(reply.Bytes)

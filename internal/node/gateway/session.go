@@ -30,6 +30,8 @@ const (
 // bulkSize is the size in flight up to which a node admits the writes of a connection from its reserve.
 const bulkSize = 16 << 10
 
+const uncertainPrefix, refusalPrefix = "UNCERTAIN the write may or may not take effect: ", "TRYAGAIN the request was not executed: "
+
 var errNoSlotMap = errors.New("the gateway has not reached the cluster yet")
 
 // session implements server.Session. It admits requests to their slotQueue in the order of their arrival, and
@@ -262,10 +264,10 @@ func (s *session) finishRequest(r *request) {
 func (s *session) answerWithFailure(r *request, cause error) {
 	if r.isUncertain {
 		s.backend.counters.uncertainWrites++
-		r.reply = resp.AppendError(r.reply, "UNCERTAIN the write may or may not take effect: "+cause.Error())
+		r.reply = resp.AppendError(r.reply, uncertainPrefix+cause.Error())
 	} else {
 		s.backend.counters.refusedRequests++
-		r.reply = resp.AppendError(r.reply, "TRYAGAIN the request was not executed: "+cause.Error())
+		r.reply = resp.AppendError(r.reply, refusalPrefix+cause.Error())
 	}
 	s.finishRequest(r)
 }

@@ -136,7 +136,12 @@ func (r *DataRequest) IsWrite() bool { return r.write != nil }
 
 // IsDeduplicated reports whether the request is a write that takes effect once, however often it is sent.
 func (r *DataRequest) IsDeduplicated() bool {
-	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0 || r.MergeReplies != nil || r.IsReadOnlyScript())
+	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0 || r.isScriptLoad() || r.IsReadOnlyScript())
+}
+
+// isScriptLoad excludes SCRIPT FLUSH, a late copy of which would remove later scripts.
+func (r *DataRequest) isScriptLoad() bool {
+	return r.MergeReplies != nil && r.program.write.Op == kv.OpStoreScript
 }
 
 // IsReadOnlyScript reports whether the request travels as a write, but runs anew whenever it is sent.

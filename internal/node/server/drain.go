@@ -140,10 +140,11 @@ func (c *connection) endConnection() {
 	}
 }
 
-// IsDrained reports whether each connection has ended and has sent all of its replies.
+// IsDrained reports whether each connection has ended and has transmitted all of its replies. After the exit,
+// further input would reset it, and discard the rest.
 func (s *Server) IsDrained() bool {
 	for c := range s.connections {
-		if !c.session.IsClosed() || c.socket.CountUntransmitted() > 0 {
+		if !c.session.IsClosed() || c.socket.HasUntransmitted() {
 			return false
 		}
 	}

@@ -105,9 +105,15 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 			c.HandleClose(err)
 		}
 		return request, false
+	case c.deferred.IsResumingIgnored():
+		c.deferred.TakeResumed()
+		return request, false
 	case c.deferred.IsResuming():
 		request = c.deferred.TakeResumed().request
 	case next != nil && next.precedingCount == c.answeredCount:
+		if unordered.IsDeferred(reply) { // A node of 0.4.0 defers probes.
+			c.deferred.IgnoreRequest()
+		}
 		c.commands.Pop().handleReply(*reply)
 		return request, false
 	case c.inFlight.GetLength() == 0:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
 )
 
 // probeResult is what a read of Shard.ProbeKey and the following INFO reveal about a node.
@@ -27,7 +28,7 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 		var result probeResult
 		isAnswered, sendTime := false, c.router.host.ReadClock()
 		c.sendCommand(func(reply resp.Reply) {
-			isAnswered = reply.Kind == resp.KindInteger
+			isAnswered = reply.Kind == resp.KindInteger || unordered.IsDeferred(&reply) // Only the holder of the lease defers.
 			result.redirect, _ = ParseMoved(reply.Bytes, c.address)
 			c.reportUnlistedRedirect(result.redirect)
 		}, "EXISTS", c.router.shard.ProbeKey)

@@ -81,12 +81,22 @@ type Tracker[T any] struct {
 type entry[T any] struct {
 	request    T
 	isAnswered bool
+	// isIgnored marks an entry of IgnoreRequest.
+	isIgnored bool
 }
 
 // DeferRequest takes the request whose reply was the DEFERRED marker.
 func (t *Tracker[T]) DeferRequest(request T) {
 	t.entries.Push(entry[T]{request: request})
 	t.unansweredCount++
+}
+
+// IgnoreRequest takes a DEFERRED marker whose later reply nobody needs. That reply still has a number.
+func (t *Tracker[T]) IgnoreRequest() { t.entries.Push(entry[T]{isIgnored: true}) }
+
+// IsResumingIgnored is IsResuming for a request of IgnoreRequest.
+func (t *Tracker[T]) IsResumingIgnored() bool {
+	return t.IsResuming() && t.getEntry(t.resumedNumber).isIgnored
 }
 
 // ResumeRequest takes a RESUMED marker. It returns resp.ErrProtocol unless that names an unanswered request.
@@ -106,8 +116,11 @@ func (t *Tracker[T]) IsResuming() bool { return t.resumedNumber != 0 }
 func (t *Tracker[T]) TakeResumed() T {
 	resumed := t.getEntry(t.resumedNumber)
 	request := resumed.request
+	if !resumed.isIgnored {
+		t.unansweredCount--
+	}
 	*resumed, t.resumedNumber = entry[T]{isAnswered: true}, 0
-	for t.unansweredCount--; t.entries.GetLength() > 0 && t.entries.Peek().isAnswered; t.removedCount++ {
+	for ; t.entries.GetLength() > 0 && t.entries.Peek().isAnswered; t.removedCount++ {
 		t.entries.Pop()
 	}
 	return request
@@ -124,7 +137,7 @@ func (t *Tracker[T]) CountRequests() int { return t.unansweredCount }
 func (t *Tracker[T]) IterateRequests() iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		for index := range t.entries.GetLength() {
-			if next := t.entries.PeekAt(index); !next.isAnswered && !yield(&next.request) {
+			if next := t.entries.PeekAt(index); !next.isAnswered && !next.isIgnored && !yield(&next.request) {
 				return
 			}
 		}

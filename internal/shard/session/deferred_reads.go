@@ -1,11 +1,13 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
@@ -54,10 +56,15 @@ func (s *Session) findPrecedingWait(r *Request) (newest *deferredWait) {
 	return newest
 }
 
+// isProbe reports whether r may be the probe of a router. One of 0.4.0 would not count its deferral, and would misplace later replies.
+func (r *Request) isProbe() bool {
+	return len(r.Arguments) == 1 && bytes.HasPrefix(r.Arguments[0], []byte(slot.ProbeKeyPrefix))
+}
+
 // deferHeadRead reports whether it has deferred the head read.
 func (s *Session) deferHeadRead() bool {
 	source, r := s.group.Replica, s.queue.head
-	if !s.deferred.isEnabled || r.filter != nil || s.nextWrite != nil || s.proposedCount > 0 {
+	if !s.deferred.isEnabled || r.filter != nil || s.nextWrite != nil || s.proposedCount > 0 || r.isProbe() {
 		return false
 	}
 	wait, isAffected := s.findPrecedingWait(r), source.HasPendingEntries() && r.isAffectedByPending(source)

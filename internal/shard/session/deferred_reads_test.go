@@ -87,3 +87,10 @@ func TestUnorderedSessionRefusesWrites(t *testing.T) {
 	err := h.session.QueueWrite(&incrementCommand, resp.Version2, 0, &kv.Command{Op: kv.OpIncrBy, Keys: [][]byte{testKey}, Amount: 1})
 	require.ErrorIs(t, err, errUnorderedWrite)
 }
+
+func TestProbeIsAnsweredInOrder(t *testing.T) {
+	h := newHarness(t)
+	h.sendUnorderedReads("leasekv-probe:0", "leasekv-probe:0")
+	h.completeOldestWait(nil)
+	h.expectReplies("+leasekv-probe:0")
+}

@@ -130,6 +130,11 @@ func (c *Conn) MeasureSendQueue() int {
 	return c.sendQueueSize
 }
 
+// HasUntransmitted is an exact CountUntransmitted() > 0.
+func (c *Conn) HasUntransmitted() bool {
+	return c.CountUnsent() > 0 || c.sendQueueSize > 0 && readSendQueueSize(c.fd) > 0
+}
+
 // CountUntransmitted is CountUnsent plus MeasureSendQueue. It shows the progress of a slow reader, whereas the
 // socket accepts more output only when a third of its buffer is free.
 func (c *Conn) CountUntransmitted() int { return c.CountUnsent() + c.MeasureSendQueue() }
