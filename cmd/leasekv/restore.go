@@ -63,15 +63,20 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 					return fmt.Errorf("%w; nothing was modified: check --input, or add --allow-foreign-backup to load it anyway", err)
 				}
 			}
+			restored, err := selectRestoredConfiguration(command, options.Client, source.Manifest.Configuration)
+			if err != nil {
+				return err
+			}
 			startTime := time.Now()
-			if err = source.RestoreShards(ctx, options, shards); err == nil && source.NeedsReassignment {
+			restoreOptions := backup.RestoreOptions{Options: options, Settings: restored.settings, ConfigureCluster: restored.configureCluster}
+			if err = source.RestoreShards(ctx, restoreOptions, shards); err == nil && source.NeedsReassignment {
 				store, _ := adminclient.NewDocumentStore(options.Client) // Only a cluster with a document has slot tables.
 				err = reassignSlots(ctx, command.OutOrStdout(), store, false)
 			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
-				if len(shards) == 0 || options.Client.GetDocument() == nil && isWhollyRestored(ctx, options.Client) {
-					err = restoreConfiguration(ctx, command, options.Client, source.Manifest.Configuration)
+				if !restored.isInForce && options.Client.GetDocument() == nil && isWhollyRestored(ctx, options.Client) {
+					err = restored.configureServingCluster(ctx, options.Client)
 				}
 			} else if errors.Is(err, backup.ErrHasData) {
 				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,54 +10,167 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 )
 
-// isWhollyRestored reports whether a restore of some shards has finished an interrupted one of all.
+// restoredConfiguration is what a restore of all shards takes from the document in a backup of the same cluster_id.
+type restoredConfiguration struct {
+	command *cobra.Command
+	// settings holds those that a command had changed. The cluster's own shared settings take precedence.
+	settings topology.Settings
+	// omittedSettings would select the ports or the zone of another deployment.
+	omittedSettings topology.Settings
+	users           string
+	isInForce       bool
+}
+
+func selectRestoredConfiguration(command *cobra.Command, client *adminclient.Client, encoded []byte) (*restoredConfiguration, error) {
+	restored, cluster := &restoredConfiguration{command: command, omittedSettings: topology.Settings{}}, client.GetCluster()
+	if encoded == nil {
+		return restored, nil
+	}
+	source, err := configuration.DecodeDocument(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("the configuration in the backup: %w", err)
+	} else if source.ClusterID != cluster.ID {
+		return restored, nil
+	}
+	restored.settings, restored.users = source.ListSettings(true), source.Users
+	for key, value := range restored.settings {
+		hasZone := slices.ContainsFunc(cluster.Machines, func(machine topology.Machine) bool { return machine.Zone == value })
+		if key == "gateway_port" || key == "leader_zone" && value != "" && !hasZone {
+			if delete(restored.settings, key); cluster.ListSettings()[key] != value {
+				restored.omittedSettings[key] = value
+			}
+		}
+	}
+	if present := client.GetDocument(); present != nil {
+		for key, value := range present.ListSettings(true) {
+			if _, isRestored := restored.settings[key]; isRestored {
+				restored.settings[key] = value
+			}
+		}
+	}
+	return restored, nil
+}
+
+func formatSettings(settings topology.Settings) string {
+	var assignments []string
+	for _, key := range slices.Sorted(maps.Keys(settings)) {
+		assignments = append(assignments, key+"="+settings[key])
+	}
+	return strings.Join(assignments, " ")
+}
+
+// configureCluster implements backup.RestoreOptions.ConfigureCluster. Each step can be repeated.
+func (r *restoredConfiguration) configureCluster(ctx context.Context, client *adminclient.Client, layouts []topology.Layout) error {
+	store, err := r.startGroup(ctx, client, layouts)
+	if err != nil {
+		return err
+	}
+	users, err := r.restoreUsers(ctx, client, store)
+	if err != nil {
+		return err
+	}
+	if r.printSettings(); store != nil && len(r.settings) > 0 {
+		if err := store.UpdateDocument(ctx, func(document *configuration.Document) error { return document.SetSettings(r.settings) }); err != nil {
+			return err
+		}
+	}
+	if store != nil {
+		client = store.GetClient()
+	} else {
+		client = client.WithCluster(client.GetCluster().MergeLayouts(layouts...))
+	}
+	r.isInForce = true
+	return backup.WaitForConfiguration(ctx, client, r.settings, users, newLogger(r.command))
+}
+
+// startGroup returns nil for nodes that run without a supervisor.
+func (r *restoredConfiguration) startGroup(ctx context.Context, client *adminclient.Client, layouts []topology.Layout) (*adminclient.DocumentStore, error) {
+	if !reconciler.IsAdoptionAutomatic() {
+		return nil, nil
+	}
+	defer reportGroupFailures(ctx, r.command.ErrOrStderr(), client)()
+	store, err := reconciler.AdoptCluster(ctx, client.WithIncarnation(0), reconciler.AdoptionOptions{IsNewCluster: true, Layouts: layouts})
+	if errors.Is(err, reconciler.ErrUnsupervised) {
+		return nil, nil
+	}
+	return store, err
+}
+
+func (r *restoredConfiguration) printSettings() {
+	if len(r.settings) > 0 {
+		fmt.Fprintln(r.command.OutOrStdout(), "restoring the settings", formatSettings(r.settings))
+	}
+	if len(r.omittedSettings) > 0 {
+		r.command.PrintErrf("not restoring %s: if this cluster replaces the source, use leasekv setting set\n", formatSettings(r.omittedSettings))
+	}
+}
+
+// restoreUsers stores the backup's users, unless the cluster's or the operator's are newer, or the operator would lose access.
+// It returns those that every process must use, or nil if no command has changed any. store may be nil.
+func (r *restoredConfiguration) restoreUsers(ctx context.Context, client *adminclient.Client, store *adminclient.DocumentStore) (*security.Users, error) {
+	if !client.GetCluster().IsSecured() {
+		return nil, nil
+	}
+	operator, err := adminclient.GetCredentialSource(client.GetCluster())()
+	if err != nil {
+		return nil, err
+	}
+	present, _ := adminapi.GetSecurityDirectory(client.GetCluster()).ReadUsers() // The operator may have no users file.
+	if store != nil {
+		present, _ = security.ParseUsers([]byte(store.GetClient().GetDocument().Users))
+	}
+	restored := security.SelectUsers(present, r.users)
+	if restored != present && restored.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) != security.RoleAdmin {
+		r.command.PrintErrf("not restoring the users, because they lack the admin %q with your secret\n", operator.User)
+		restored = present
+	}
+	if restored != present && store != nil {
+		if _, err := editClusterUsers(ctx, r.command, store.GetClient(), func(users *security.Users) error {
+			*users = *restored
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		document, err := store.ReadDocument(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return security.ParseUsers([]byte(document.Users))
+	}
+	if restored == nil || !restored.IsShared() {
+		return nil, nil
+	}
+	return restored, nil
+}
+
+// isWhollyRestored reports whether restores of some shards have together loaded all.
 func isWhollyRestored(ctx context.Context, client *adminclient.Client) bool {
 	return !slices.ContainsFunc(client.GetClusterStatus(ctx).Shards, func(shard adminclient.ShardStatus) bool {
 		return !shard.IsServing || shard.FindLeaderMember().Status.Replica.GetHistory().BackupSource == 0
 	})
 }
 
-// restoreConfiguration starts the group of a restored cluster. If the backup is of the same cluster_id, the cluster also gets
-// the settings that a command had changed, and the users, unless the operator's are newer or the operator would lose access.
-func restoreConfiguration(ctx context.Context, command *cobra.Command, client *adminclient.Client, encoded []byte) error {
-	store, err := adoptNewCluster(ctx, command, client)
-	if store == nil || encoded == nil {
+// configureServingCluster is configureCluster for a cluster that was restored shard by shard.
+func (r *restoredConfiguration) configureServingCluster(ctx context.Context, client *adminclient.Client) error {
+	store, err := adoptNewCluster(ctx, r.command, client)
+	if store == nil {
 		return err
 	}
-	source, err := configuration.DecodeDocument(encoded)
-	if err != nil || source.ClusterID != client.GetCluster().ID {
+	if _, err := r.restoreUsers(ctx, client, store); err != nil {
 		return err
 	}
-	if err := restoreUsers(ctx, command, store.GetClient(), source.Users); err != nil {
-		return err
-	}
-	settings := source.ListSettings(true)
-	if maps.Copy(settings, store.GetClient().GetDocument().ListSettings(true)); len(settings) == 0 {
+	if r.printSettings(); len(r.settings) == 0 {
 		return nil
 	}
-	fmt.Fprintln(command.OutOrStdout(), "restoring the settings", strings.Join(slices.Sorted(maps.Keys(settings)), ", "))
-	return member.ChangeSettings(ctx, store, settings, member.Options{Command: command.Name(), Parallelism: member.DefaultParallelism, OnProgress: newLinePrinter(command)})
-}
-
-func restoreUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, content string) error {
-	if !client.GetCluster().IsSecured() {
-		return nil
-	}
-	operator, err := adminclient.GetCredentialSource(client.GetCluster())()
-	present, _ := security.ParseUsers([]byte(client.GetDocument().Users)) // The operator may have no users file.
-	restored := security.SelectUsers(present, content)
-	if err != nil || restored == present || restored.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) != security.RoleAdmin {
-		return err
-	}
-	_, err = editClusterUsers(ctx, command, client, func(users *security.Users) error {
-		*users = *restored
-		return nil
-	})
-	return err
+	return member.ChangeSettings(ctx, store, r.settings, member.Options{Command: r.command.Name(), Parallelism: member.DefaultParallelism, OnProgress: newLinePrinter(r.command)})
 }

@@ -24,7 +24,7 @@ func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, erro
 
 func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart) error {
 	return b.runOperation(ctx, func(done func(error)) {
-		done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced, start.Dropped))
+		done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced, start.FeatureVersion, start.Dropped))
 	})
 }
 
@@ -48,7 +48,7 @@ func (b adminBackend) ImportSnapshot(ctx context.Context, start adminapi.EpochSt
 		return err
 	}
 	source, err := fetchResult(ctx, b, func(done func(*replica.Import, error)) {
-		done(b.node.replica.BeginImport(start.Epoch, start.Members, start.Fenced, reader.Header.LogTime))
+		done(b.node.replica.BeginImport(start.Epoch, start.Members, start.Fenced, start.FeatureVersion, reader.Header.LogTime))
 	})
 	if err != nil {
 		return err

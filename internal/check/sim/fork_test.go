@@ -271,7 +271,7 @@ func (f *fork) recoversErasedKey(seed *node) (found bool) {
 	}))
 	recovery.requireSuccess("start the epoch", recovery.callNode(seed, func(target *replica.Replica, done func(error)) {
 		members, _ := target.GetMembership()
-		done(target.StartEpoch(epoch, members, []raft.NodeID{seed.id}, nil))
+		done(target.StartEpoch(epoch, members, []raft.NodeID{seed.id}, 0, nil))
 		_, found = target.GetState().GetValue([]byte("erased"))
 	}))
 	return found

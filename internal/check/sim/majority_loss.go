@@ -270,14 +270,15 @@ func (d *majorityLoss) seedEpoch(seed *node, epoch raft.Epoch, last raft.Positio
 func (d *majorityLoss) loadSeed(seed *node, epoch raft.Epoch) error {
 	target := seed.process.replica
 	var fenced []raft.NodeID
+	version := raft.NewestFeatureVersion
 	for _, n := range d.reachable {
-		fenced = append(fenced, n.id)
+		fenced, version = append(fenced, n.id), min(version, n.getBuildVersion())
 	}
 	if d.backup == nil {
 		d.countPath(pathLogRecovered)
-		return target.StartEpoch(epoch, d.members, fenced, nil)
+		return target.StartEpoch(epoch, d.members, fenced, raft.FeatureVersionBase, nil)
 	}
-	source, err := target.BeginImport(epoch, d.members, fenced, d.backup.logTime)
+	source, err := target.BeginImport(epoch, d.members, fenced, version, d.backup.logTime)
 	if err != nil {
 		return err
 	}
@@ -289,5 +290,11 @@ func (d *majorityLoss) loadSeed(seed *node, epoch raft.Epoch) error {
 		return err
 	}
 	d.countPath(pathBackupRestored)
-	return target.FinishImport(source)
+	if err := target.FinishImport(source); err != nil {
+		return err
+	}
+	if actual := target.GetFeatureVersion(); actual < version {
+		d.reportViolation(CheckDurability, "%v holds the backup at feature version %d, expected %d", seed, actual, version)
+	}
+	return nil
 }

@@ -15,6 +15,8 @@ type EpochStart struct {
 	Fenced []raft.NodeID `json:"fenced,omitempty"`
 	// Dropped lists the nodes that a recover removes, which the seed's log may lack. It requires Inventory.AcceptsDroppedMembers.
 	Dropped raft.Membership `json:"dropped,omitempty"`
+	// FeatureVersion is the lowest with which the epoch starts. The seed must support raft.FeatureVersionCorrections.
+	FeatureVersion raft.FeatureVersion `json:"feature_version,omitempty"`
 }
 
 // All but InventoryPath take POST requests, because they modify the node or return its data.

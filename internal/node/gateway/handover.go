@@ -67,6 +67,11 @@ func (g *gateway) replacePredecessor(ctx context.Context, predecessor handoverCh
 	if err := servicelink.CheckUser(predecessor.UnixConn); err != nil {
 		return err
 	}
+	if g.options.Supervisor != nil {
+		if err := predecessor.checkParent(); err != nil {
+			return err
+		}
+	}
 	g.waitForCluster(ctx)
 	fd, err := predecessor.requestListener()
 	if err != nil {

@@ -90,13 +90,20 @@ func controlSocket(socket *net.UnixConn, operation func(fd int) error) error {
 
 // CheckUser returns an error if the peer of socket runs as another user. An abstract socket has no permissions.
 func CheckUser(socket *net.UnixConn) error {
-	return controlSocket(socket, func(fd int) error {
-		peer, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
-		if err == nil && int(peer.Uid) != os.Geteuid() {
-			return fmt.Errorf("process %d has the user ID %d, expected %d", peer.Pid, peer.Uid, os.Geteuid())
-		}
+	peer, err := GetPeerCredentials(socket)
+	if err == nil && int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("process %d has the user ID %d, expected %d", peer.Pid, peer.Uid, os.Geteuid())
+	}
+	return err
+}
+
+// GetPeerCredentials returns those of the process at the other end of socket.
+func GetPeerCredentials(socket *net.UnixConn) (peer *unix.Ucred, err error) {
+	err = controlSocket(socket, func(fd int) (err error) {
+		peer, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
 		return err
 	})
+	return peer, err
 }
 
 // receiveMessage blocks until it has passed one message to handle.

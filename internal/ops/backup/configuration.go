@@ -38,6 +38,19 @@ func FindNewestDocument(ctx context.Context, client *adminclient.Client) *adminc
 	return store.GetClient()
 }
 
+// continuesFullRestore reports whether a restore of all shards has created this incarnation, and has loaded no shard outside of shards.
+func (b *Backup) continuesFullRestore(ctx context.Context, client *adminclient.Client, shards []int) bool {
+	status := client.GetClusterStatus(ctx)
+	for _, shard := range status.Shards {
+		if !slices.Contains(shards, shard.Shard) && slices.ContainsFunc(shard.Members, func(member adminclient.MemberStatus) bool {
+			return member.Status == nil || !member.Status.Replica.IsLogObsolete || member.Status.Replica.GetHistory().BackupSource == 0
+		}) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(status.ListHistories(), func(history raft.History) bool { return history.Origin == b.Manifest.Origin })
+}
+
 // checkMembersAreCurrent returns an error unless targets include every node that the configuration group lists for
 // shards. A full restore into empty nodes needs no group, because it creates another incarnation.
 func (b *Backup) checkMembersAreCurrent(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget, isFullRestore bool) error {
@@ -48,6 +61,10 @@ func (b *Backup) checkMembersAreCurrent(ctx context.Context, client *adminclient
 			return nil
 		}
 		return errors.New("the cluster has a configuration group, but no responding node knows it: use a current address, or omit --shard to create another incarnation")
+	}
+	// A restore that was interrupted before its group had started can have changed no members.
+	if client.GetDocument().Revision.Index == 0 && b.continuesFullRestore(ctx, client, nil) {
+		return nil
 	}
 	store, err := adminclient.NewDocumentStore(client)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -92,6 +93,25 @@ func listFencedIDs(fenced []Member) (ids []raft.NodeID) {
 		ids = append(ids, member.Node.ID)
 	}
 	return ids
+}
+
+// findCommonFeatureVersion returns the highest version that all of members support.
+func findCommonFeatureVersion(members []Member) raft.FeatureVersion {
+	version := raft.FeatureVersion(math.MaxUint32)
+	for _, member := range members {
+		version = min(version, member.Inventory.Status.SupportedFeatureVersion)
+	}
+	return version
+}
+
+// chooseFeatureVersion returns adminapi.EpochStart.FeatureVersion for an epoch that continues no log.
+func chooseFeatureVersion(fenced []Member, seed raft.NodeID) raft.FeatureVersion {
+	if slices.ContainsFunc(fenced, func(member Member) bool {
+		return member.Node.ID == seed && member.Inventory.Status.SupportedFeatureVersion >= raft.FeatureVersionCorrections
+	}) {
+		return findCommonFeatureVersion(fenced)
+	}
+	return raft.FeatureVersionBase
 }
 
 // chooseEpoch returns an epoch above those that members are in or remember. It follows the wall clock where it can,

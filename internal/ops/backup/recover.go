@@ -301,6 +301,9 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Clien
 	p.Seed = seed
 	next := p.computeNextLayout(epoch.number)
 	start := adminapi.EpochStart{Epoch: epoch.number, Members: next.GetMembership(), Fenced: listFencedIDs(fenced), Dropped: p.listDroppedMembers(next)}
+	if !seed.hasLog() {
+		start.FeatureVersion = chooseFeatureVersion(fenced, seed.Node.ID)
+	}
 	return epoch, adminclient.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, start))
 }
 

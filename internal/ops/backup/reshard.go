@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -46,10 +47,9 @@ func (b *Backup) findShards(slots slot.Set) []int {
 
 // checkMemoryLimit returns an error if one of shards combines several shards of the backup, and would then refuse
 // writes. A shard that was already full at the backup remains restorable.
-func (b *Backup) checkMemoryLimit(ctx context.Context, options Options, shards []int) error {
-	cluster := options.Client.GetCluster()
+func (b *Backup) checkMemoryLimit(ctx context.Context, cluster *topology.Cluster, concurrency int, shards []int) error {
 	slotMap := cluster.BuildSlotMap()
-	return runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
+	return runForShards(ctx, shards, concurrency, func(ctx context.Context, shard int) error {
 		slots := slotMap.GetSlots(shard)
 		if len(b.findShards(slots)) <= 1 {
 			return nil

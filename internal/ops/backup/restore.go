@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -25,14 +26,32 @@ var ErrHasData = errors.New("restore never overwrites data")
 
 var errIncomplete = errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again")
 
+// RestoreOptions configures RestoreShards. A restore of some shards of a serving cluster ignores Settings and ConfigureCluster.
+type RestoreOptions struct {
+	Options
+	// Settings are those that ConfigureCluster brings into force.
+	Settings topology.Settings
+	// ConfigureCluster, unless nil, runs while every shard is fenced and none has data. layouts is indexed by shard.
+	ConfigureCluster func(ctx context.Context, client *adminclient.Client, layouts []topology.Layout) error
+}
+
 // RestoreShards loads the backup into shards, or into all shards if that is empty, and waits until they
 // serve. All their nodes must be running and hold no data; otherwise it modifies nothing.
 //
 // It fences every shard before it loads any, so that none answers from an empty state meanwhile.
-func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []int) error {
+func (b *Backup) RestoreShards(ctx context.Context, options RestoreOptions, shards []int) error {
 	isFullRestore := len(shards) == 0
 	shards = selectShards(options.Client.GetCluster(), shards)
-	if err := b.checkMemoryLimit(ctx, options, shards); err != nil {
+	if !isFullRestore && !b.continuesFullRestore(ctx, options.Client, shards) {
+		options.Settings, options.ConfigureCluster = nil, nil
+	}
+	cluster, err := options.Client.GetCluster(), error(nil)
+	if len(options.Settings) > 0 {
+		if cluster, err = cluster.WithSettings(options.Settings); err != nil {
+			return fmt.Errorf("the backup's settings do not suit this cluster; nothing was modified: %w", err)
+		}
+	}
+	if err := b.checkMemoryLimit(ctx, cluster, options.Concurrency, shards); err != nil {
 		return err
 	}
 	// The first inspection waits for the nodes to start.
@@ -41,6 +60,9 @@ func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []in
 	}
 	options.Client = AwaitPeerLayouts(ctx, options.Client)
 	targets, err := inspectTargets(ctx, options.Client, shards)
+	if err == nil {
+		err = b.checkFeatureSupport(targets, shards)
+	}
 	if err != nil {
 		return err
 	}
@@ -50,8 +72,18 @@ func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []in
 	return b.restoreTargets(ctx, options, shards, targets)
 }
 
+// checkFeatureSupport keeps the data of a cluster with a configuration group from serving at a lower feature version.
+func (b *Backup) checkFeatureSupport(targets []restoreTarget, shards []int) error {
+	for _, shard := range shards {
+		if err := findCommonFeatureVersion(targets[shard].members).CheckSupport(raft.FeatureVersionConfiguration); err != nil && b.Manifest.Configuration != nil {
+			return fmt.Errorf("shard %d has a member that cannot hold the backup; nothing was modified: %w", shard, err)
+		}
+	}
+	return nil
+}
+
 // restoreTargets leaves a shard that has received a write since the inspection serving, with that write.
-func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
+func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, shards []int, targets []restoreTarget) error {
 	if err := b.chooseHistories(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
@@ -70,8 +102,11 @@ func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []i
 			emptyShards = append(emptyShards, shard)
 		}
 	}
+	if err == nil && options.ConfigureCluster != nil && len(emptyShards) > 0 {
+		err = options.ConfigureCluster(ctx, client, listLayouts(client.GetCluster(), shards, targets))
+	}
 	if err == nil {
-		err = b.loadShards(ctx, options, emptyShards, targets)
+		err = b.loadShards(ctx, options.Options, emptyShards, targets)
 	} else {
 		err = errors.Join(err, errIncomplete)
 	}
@@ -80,6 +115,16 @@ func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []i
 			"stop the writers, empty the data directories of these shards, and restore with --shard %[1]s", formatShards(writtenShards)))
 	}
 	return err
+}
+
+// listLayouts returns the layout of each shard of cluster, as the restore of shards leaves it.
+func listLayouts(cluster *topology.Cluster, shards []int, targets []restoreTarget) (layouts []topology.Layout) {
+	for shard := range cluster.ShardCount {
+		if layouts = append(layouts, cluster.GetLayout(shard)); slices.Contains(shards, shard) {
+			layouts[shard] = targets[shard].layout
+		}
+	}
+	return layouts
 }
 
 func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
@@ -204,6 +249,7 @@ func (b *Backup) seedShard(ctx context.Context, options Options, target restoreT
 	}
 	err := readSlots(ctx, target.slots, func(input io.Reader) error {
 		start := adminapi.EpochStart{Epoch: target.epoch.number, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
+		start.FeatureVersion = chooseFeatureVersion(target.members, seed.ID)
 		return adminclient.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})
 	if err == nil {

@@ -58,7 +58,7 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 		})
 	}()
 
-	if expected, actual := "restore with --shard 0", fmt.Sprint(source.restoreTargets(ctx, options, shards, targets)); !strings.HasSuffix(actual, expected) {
+	if expected, actual := "restore with --shard 0", fmt.Sprint(source.restoreTargets(ctx, RestoreOptions{Options: options}, shards, targets)); !strings.HasSuffix(actual, expected) {
 		t.Fatalf("expected an error that ends with %q, actual %q", expected, actual)
 	}
 	requireSuccess(t, <-healErrors)
@@ -82,7 +82,7 @@ func TestRestoreRefusesToMergeShardsBeyondTheMemoryLimit(t *testing.T) {
 
 	target := *options.Client.GetCluster()
 	target.MemoryLimit, options.Client = 100_000, options.Client.WithCluster(&target)
-	requireSuccess(t, source.checkMemoryLimit(ctx, options, []int{0, 1}))
+	requireSuccess(t, source.checkMemoryLimit(ctx, &target, 1, []int{0, 1}))
 	target.ShardCount = 1
-	require.ErrorContains(t, source.RestoreShards(ctx, options, nil), "raise memory_limit_mib")
+	require.ErrorContains(t, source.RestoreShards(ctx, RestoreOptions{Options: options}, nil), "raise memory_limit_mib")
 }

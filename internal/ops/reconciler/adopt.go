@@ -23,6 +23,8 @@ var ErrUnsupervised = errors.New("a configuration group needs leasekv machine of
 type AdoptionOptions struct {
 	// IsNewCluster omits the entry in each shard that voids the delayed steps of earlier commands. After init or restore there is none.
 	IsNewCluster bool
+	// Layouts, unless nil, holds by shard those of a restore in progress, whose shards have no leaders yet.
+	Layouts []topology.Layout
 	// OnOffered, unless nil, runs once the supervisors can fetch the first document.
 	OnOffered func()
 }
@@ -73,7 +75,7 @@ func checkSupport(status adminclient.ClusterStatus, options AdoptionOptions) err
 }
 
 func (s survey) buildFirstDocument(ctx context.Context, options AdoptionOptions) (*configuration.Document, error) {
-	cluster, err := fetchLeaderLayouts(ctx, s.client)
+	cluster, err := fetchLeaderLayouts(ctx, s.client, options.Layouts)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +92,7 @@ func (s survey) buildFirstDocument(ctx context.Context, options AdoptionOptions)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(s.listLayouts(), func(layout topology.Layout) bool { return layout.GroupEpoch != 0 }) {
+	if slices.ContainsFunc(append(s.listLayouts(), options.Layouts...), func(layout topology.Layout) bool { return layout.GroupEpoch != 0 }) {
 		// Every machine has lost the document of an earlier group, unless a concurrent adoption has overtaken the survey.
 		if s, err = surveyNodes(ctx, s.client); err != nil || s.client.GetDocument() != nil {
 			return s.client.GetDocument(), err
@@ -103,13 +105,16 @@ func (s survey) buildFirstDocument(ctx context.Context, options AdoptionOptions)
 	return document, nil
 }
 
-// fetchLeaderLayouts returns the cluster with the layouts of its leaders, and the listen hosts of its machines.
-func fetchLeaderLayouts(ctx context.Context, client *adminclient.Client) (*topology.Cluster, error) {
+// fetchLeaderLayouts returns the cluster with the layouts of its leaders, or known if that is not nil, and the listen hosts of its machines.
+func fetchLeaderLayouts(ctx context.Context, client *adminclient.Client, known []topology.Layout) (*topology.Cluster, error) {
 	cluster := client.GetCluster()
 	listenHosts, layouts := client.FetchListenHosts(ctx, cluster.Nodes), make([]topology.Layout, cluster.ShardCount)
-	err := adminclient.RunLimited(ctx, len(layouts), len(layouts), func(ctx context.Context, shard int) error {
-		leader, err := client.WaitForLeader(ctx, shard)
-		if err == nil {
+	err := adminclient.RunLimited(ctx, len(layouts), len(layouts), func(ctx context.Context, shard int) (err error) {
+		var leader topology.Node
+		if known != nil {
+			layouts[shard] = known[shard]
+			layouts[shard].Nodes = slices.Clone(known[shard].Nodes)
+		} else if leader, err = client.WaitForLeader(ctx, shard); err == nil {
 			layouts[shard], err = client.FetchLayout(ctx, leader)
 		}
 		for index, node := range layouts[shard].Nodes {

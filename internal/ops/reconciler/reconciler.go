@@ -130,7 +130,8 @@ func (r *Reconciler) observeShards(ctx context.Context) {
 		recorded := client.GetDocument().Shards[index%len(client.GetDocument().Shards)].Layout
 		// The next pass over the shards repeats what fails.
 		response, _ := client.FetchDetails(ctx, recorded.Nodes[rand.IntN(len(recorded.Nodes))])
-		if response.NeedsRestart {
+		// A restore restarts the nodes of its fenced shards by itself.
+		if response.NeedsRestart && client.GetShardStatus(ctx, recorded.Shard).IsServing {
 			_ = r.updateDocument(ctx, (*configuration.Document).AddMissingSettingsPlan)
 		}
 		if layout := response.Layout; layout != nil && layout.Revision.Number > recorded.Revision.Number {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -71,10 +72,18 @@ func (r *Replica) canReplaceOrigin(request FenceRequest) bool {
 	return request.RequiresNoData || r.core.GetLastPosition().Index == 0
 }
 
+// describeEpochStart starts the epoch at minVersion or above. Its leader raises the version only while every member
+// responds, and at a lower one than that of imported data, a debit would erase the limit of its balance.
+func (r *Replica) describeEpochStart(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion) (raft.SnapshotMetadata, error) {
+	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
+	metadata.Registry.FeatureVersion = max(metadata.Registry.FeatureVersion, minVersion)
+	return metadata, cmp.Or(err, r.options.Store.GetSupportedFeatureVersion().CheckSupport(minVersion))
+}
+
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
 // the work has begun; Status.IsLogObsolete is false when it has ended. dropped lists former members that the log may lack.
-func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, dropped raft.Membership) error {
-	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
+func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion, dropped raft.Membership) error {
+	metadata, err := r.describeEpochStart(epoch, members, fenced, minVersion)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestSeedWaitsForTheLongestPromise(t *testing.T) {
 				observed = Leadership{}
 			}
 			require.NoError(t, seed.requestFence(observed))
-			require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, nil))
+			require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, 0, nil))
 			elapsed := seed.runUntil(2*promiseDuration, seed.IsLeader)
 			require.True(t, seed.IsLeader())
 			require.GreaterOrEqual(t, elapsed, promiseDuration)
@@ -62,7 +62,7 @@ func TestSeedRecordsDroppedMembers(t *testing.T) {
 	seed, dropped := shard[1], raft.Member{ID: 3, Location: "host-3"}
 	runShard(shard, 3*time.Second)
 	require.NoError(t, seed.requestFence(Leadership{}))
-	require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, raft.Membership{dropped}))
+	require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, 0, raft.Membership{dropped}))
 	seed.runUntil(3*raft.NewDefaultTiming().ElectionTimeout, seed.IsLeader)
 	expected := seed.ListFormerVoters()
 	require.Len(t, expected, 1)

@@ -52,7 +52,7 @@ func TestNewEpochBeginsItsHistoryWithoutAWrite(t *testing.T) {
 	previous := n.state.GetFeedEnd()
 	n.options.FeedCapacity = kv.MinFeedCapacity
 	require.NoError(t, n.requestFence(Leadership{}))
-	require.NoError(t, n.StartEpoch(1, raft.Membership{{ID: 1}}, nil, nil))
+	require.NoError(t, n.StartEpoch(1, raft.Membership{{ID: 1}}, nil, 0, nil))
 	runShard(shard, 30*time.Second)
 	require.Equal(t, previous.Number+1, n.state.GetFeedEnd().Number)
 	require.Greater(t, n.state.GetFeedEnd().History, previous.History)

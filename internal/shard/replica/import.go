@@ -20,8 +20,8 @@ type Import struct {
 
 // BeginImport starts the import of a snapshot with the given log time. A majority must be fenced
 // for epoch. The caller must close the result.
-func (r *Replica) BeginImport(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, logTime raft.LogTime) (*Import, error) {
-	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
+func (r *Replica) BeginImport(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion, logTime raft.LogTime) (*Import, error) {
+	metadata, err := r.describeEpochStart(epoch, members, fenced, minVersion)
 	if err != nil {
 		return nil, err
 	}
