@@ -41,6 +41,11 @@ const (
 // is read from FeedBeginning, which is right for one that was added later.
 type FeedCheckpoint map[int]string
 
+// CountShards returns 1 plus the highest shard of c.
+func (c FeedCheckpoint) CountShards() int {
+	return 1 + slices.Max(slices.AppendSeq([]int{-1}, maps.Keys(c)))
+}
+
 // FeedBatch holds consecutive records of one shard.
 type FeedBatch struct {
 	Shard   int
@@ -136,7 +141,7 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 				cancel(reader.sendBatches(ctx, cmp.Or(checkpoint[number], FeedBeginning), func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendBatch) }))
 			})
 		}
-		readers.Go(func() { cancel(c.discoverFeeds(ctx, order, followShard)) })
+		readers.Go(func() { cancel(c.discoverFeeds(ctx, checkpoint.CountShards(), order, followShard)) })
 		for {
 			select {
 			case batch := <-batches:
@@ -151,13 +156,19 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 	}
 }
 
-// discoverFeeds calls followShard once for each present and future feed.
-func (c *Client) discoverFeeds(ctx context.Context, order *feedOrder, followShard func(number int)) error {
-	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, feedReportInterval) {
+// discoverFeeds calls followShard once for each present and future feed. It fails if the nodes keep listing fewer than knownCount, or than before.
+func (c *Client) discoverFeeds(ctx context.Context, knownCount int, order *feedOrder, followShard func(number int)) error {
+	for omissionCount := 0; ctx.Err() == nil; clock.SleepUntilDone(ctx, feedReportInterval) {
 		startTime := time.Now()
 		feedCount, err := c.CountFeeds(ctx)
 		if err != nil {
 			return fmt.Errorf("list the feeds: %w", err)
+		}
+		if omissionCount++; feedCount >= knownCount {
+			omissionCount, knownCount = 0, feedCount
+		} else if time.Duration(omissionCount)*feedReportInterval > c.options.RetryTimeout {
+			return fmt.Errorf("%w: the cluster has no feed of shard %d, which release 0.4.0 has retired or a restore has omitted: "+
+				"reconcile its last records, and remove it from the checkpoint", ErrFeedTrimmed, knownCount-1)
 		}
 		order.runLocked(func() {
 			for order.listTime = startTime; len(order.shards) < feedCount; order.shards = append(order.shards, feedProgress{}) {
@@ -211,8 +222,8 @@ func isFeedUnavailable(err error) bool {
 		// The node may run an earlier release, or have yet to learn of a new shard.
 		return strings.Contains(refusal.Message, "feature version") || strings.Contains(refusal.Message, "unknown command") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
 	}
-	// A reply above resp.MaxReplySize would fail each retry.
-	return !errors.Is(err, ErrClosed) && !errors.Is(err, resp.ErrProtocol)
+	// A reply above resp.MaxReplySize fails each retry. ErrRetryTimeout has its last failure only as text.
+	return !errors.Is(err, ErrClosed) && !strings.Contains(err.Error(), resp.ErrProtocol.Error())
 }
 
 // readPage uses the shard's router if it has one.

@@ -14,7 +14,7 @@ The alternatives were rejected by reasoning, not built.
 | Encryption | age, of the payload only, so the writer needs no private key to resume | Whole objects, for that reason |
 | Proof of completeness | The send time of a linearizable read that reached the end of the feed | A time record each second, which makes idle shards write |
 | Replay | One pass spools the segments by shard; the shards then replay in parallel into temporary shard files, which the ordinary restore loads | Replaying while loading, which finds damage after shards are fenced; all states in memory at once |
-| A new history | Always a new base | Replaying across it, which must prove that the new state is the old one's prefix. The cost is a short gap at each shard's first write after a restore |
+| A new history | Always a new base | Replaying across it, which must prove that the new state is the old one's prefix. A new epoch begins its history at once, so a restore leaves no later gap |
 
 `check` and `restore` share one function that follows a base through the segments. A property test requires that exactly the reported times are restored, with the source's hash.
 
@@ -35,7 +35,7 @@ Neither archive had a gap. 60 exports at random times and 84 live exports matche
 
 Lifetimes must also elapse between an idle shard's last record and the target. The first version counted from the time at which the archiver received that record, to be independent of the leader's clock.
 The property test failed in its ninth case: an expired entry came back, because lifetimes grew by the archiver's delay. The leader's stamp alone would let a clock that is an hour behind expire every request ID.
-The stamp is now clamped between the archiver's last read without the record and the segment with it.
+Clamping the stamp between the archiver's last read without the record and the segment with it was [wrong as well](bugs/archive-expires-live-keys.md), because log time stops without a leader.
 
 ## Measurements
 

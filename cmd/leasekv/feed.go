@@ -97,6 +97,7 @@ func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client) er
 	if err != nil {
 		return err
 	}
+	feedCount = max(feedCount, p.checkpoint.Cursors.CountShards())
 	for batch, err := range store.FollowFeed(ctx, p.checkpoint.Cursors) {
 		if err == nil {
 			err = p.printBatch(&batch)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -80,4 +81,16 @@ print(*sqlite3.connect(sys.argv[1]).execute("SELECT key, TOTAL(spent), TOTAL(hel
 		output, _ := exec.Command(python, "-c", query, filepath.Join(consumer.Dir, "ledger.db")).CombinedOutput()
 		return string(output) + process.GetOutput()
 	})
+}
+
+func TestCheckpointWithAnUnlistedShardIsAnError(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	defer f.store.Close()
+	var err error
+	f.store, err = client.Dial(t.Context(), client.Options{Addresses: f.GetAddresses(), RetryTimeout: time.Second})
+	require.NoError(t, err)
+	_, err = f.readRecords(client.FeedCheckpoint{1: "1000000000000-7"}, 1)
+	require.ErrorIs(t, err, client.ErrFeedTrimmed)
+	require.ErrorContains(t, err, "no feed of shard 1")
 }

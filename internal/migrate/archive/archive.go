@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
+	"slices"
 	"sync"
 
 	"filippo.io/age"
@@ -49,7 +52,7 @@ func (a *Archive) readObject(ctx context.Context, name string, consume func(*hea
 	return h, nil
 }
 
-// listBases returns the bases of each shard in order of time. It ignores other objects.
+// listBases returns the bases of each shard in the order in which they were planned. It ignores other objects.
 func (a *Archive) listBases(ctx context.Context) (map[int][]baseID, error) {
 	names, err := a.Store.ListObjects(ctx, baseDirectory, "")
 	bases := map[int][]baseID{}
@@ -58,6 +61,9 @@ func (a *Archive) listBases(ctx context.Context) (map[int][]baseID, error) {
 		if _, err := fmt.Sscanf(name, baseNameFormat, &id.shard, &id.time, &id.firstSegment, &id.chainID); err == nil && id.formatName() == name && id.firstSegment > 0 {
 			bases[id.shard] = append(bases[id.shard], id)
 		}
+	}
+	for _, ids := range bases {
+		slices.SortStableFunc(ids, func(a, b baseID) int { return cmp.Compare(a.firstSegment, b.firstSegment) })
 	}
 	return bases, err
 }
@@ -98,7 +104,7 @@ func (a *Archive) readSegments(ctx context.Context, first uint64, numbers []uint
 					result <- segment{h, ahead, ahead, err}
 				})
 			}
-			if first < number && !yield(segment{nil, first, number - 1, newMissingError(first, number-1)}) || !yield(<-results[0]) {
+			if first < number && !yield(segment{nil, first, number - 1, &missingError{first, number - 1}}) || !yield(<-results[0]) {
 				return
 			}
 			first, results = number+1, results[1:]
@@ -106,6 +112,10 @@ func (a *Archive) readSegments(ctx context.Context, first uint64, numbers []uint
 	}
 }
 
-func newMissingError(first, last uint64) error {
-	return fmt.Errorf("the segments from %s to %s are missing", formatSegmentName(first), formatSegmentName(last))
+type missingError struct{ first, last uint64 }
+
+func (e *missingError) Error() string {
+	return fmt.Sprintf("the segments from %s to %s are missing", formatSegmentName(e.first), formatSegmentName(e.last))
 }
+
+func (*missingError) Is(target error) bool { return target == fs.ErrNotExist }

@@ -72,11 +72,7 @@ func (a *Archiver) NewLagMetric() prometheus.Collector {
 // RunUntilDone archives until ctx ends, and then stores the buffered records. Once it has
 // stored one segment, it outlasts failures of the cluster and of the store.
 func (a *Archiver) RunUntilDone(ctx context.Context) error {
-	err := a.flushSegment(ctx, false)
-	if errors.Is(err, syscall.ENOSPC) && a.deleteExpired(ctx) == nil {
-		err = a.flushSegment(ctx, false)
-	}
-	if err != nil {
+	if err := a.storeFirstSegment(ctx); err != nil {
 		return err
 	}
 	a.newestClient.Store(a.Client)
@@ -87,6 +83,14 @@ func (a *Archiver) RunUntilDone(ctx context.Context) error {
 	group.Go(func() error { a.watchForLosses(ctx); return nil })
 	group.Go(func() error { return a.writeSegments(ctx) })
 	return group.Wait()
+}
+
+func (a *Archiver) storeFirstSegment(ctx context.Context) error {
+	err := a.flushSegment(ctx, false)
+	if errors.Is(err, syscall.ENOSPC) && a.deleteExpired(ctx) == nil {
+		return a.flushSegment(ctx, false)
+	}
+	return err
 }
 
 func (a *Archiver) followDocument(ctx context.Context) {
@@ -108,6 +112,8 @@ func (a *Archiver) discoverShards(ctx context.Context, group *errgroup.Group) {
 		feedCount, err := a.FeedClient.CountFeeds(ctx)
 		if err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot list the feeds, and will retry", "error", err)
+		} else if err == nil {
+			a.writer.setFeedCount(feedCount)
 		}
 		for shard := followedCount; shard < feedCount; shard++ {
 			a.writer.addShard(shard)

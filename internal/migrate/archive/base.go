@@ -17,9 +17,17 @@ type base struct {
 // listBasesNewestFirst returns the order in which a slot prefers them: it takes the first that serves it, up to the target time.
 func (a *Archive) listBasesNewestFirst(ctx context.Context) ([]baseID, error) {
 	bases, err := a.listBases(ctx)
-	ids := slices.Concat(slices.Collect(maps.Values(bases))...)
+	// A base whose writer's clock was ahead is still older than the next of its shard.
+	ids, sortTimes := slices.Concat(slices.Collect(maps.Values(bases))...), map[baseID]Time{}
+	for _, shardIDs := range bases {
+		limit := Latest
+		for _, id := range slices.Backward(shardIDs) {
+			limit = min(limit, id.time)
+			sortTimes[id] = limit
+		}
+	}
 	slices.SortFunc(ids, func(a, b baseID) int {
-		return cmp.Or(cmp.Compare(b.time, a.time), a.shard-b.shard, cmp.Compare(b.firstSegment, a.firstSegment), cmp.Compare(b.chainID, a.chainID))
+		return cmp.Or(cmp.Compare(sortTimes[b], sortTimes[a]), a.shard-b.shard, cmp.Compare(b.firstSegment, a.firstSegment), cmp.Compare(b.time, a.time), cmp.Compare(b.chainID, a.chainID))
 	})
 	return ids, err
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -80,7 +81,7 @@ func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
 				x.activations[event.moveID] = span{chain: c, first: event.number}
 			}
 		}
-		c.end, c.lastSegment, c.completeTime = next.end, s.number, max(c.completeTime, next.completeTime)
+		c.end, c.lastSegment, c.completeTime = next.end, s.number, cmp.Or(next.completeTime, c.completeTime)
 	}
 	for _, chains := range x.chains {
 		if c := chains[len(chains)-1]; !c.hasEnded && c.lastSegment < s.number {

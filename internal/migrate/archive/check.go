@@ -3,7 +3,9 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -27,10 +29,23 @@ type Report struct {
 
 // CheckObjects verifies every byte of the archive. If it has Identities, it also decrypts each object.
 func (a *Archive) CheckObjects(ctx context.Context) (*Report, error) {
+	const maxAttemptCount = 5
 	ids, err := a.listBasesNewestFirst(ctx)
-	if err != nil || len(ids) == 0 {
-		return nil, cmp.Or(err, errNoBase)
+	for attemptCount := 1; err == nil && len(ids) > 0; attemptCount++ {
+		report, checkErr := a.checkListedObjects(ctx, ids)
+		if checkErr != nil || len(report.Problems) == 0 || attemptCount == maxAttemptCount {
+			return report, checkErr
+		}
+		// Retention may have deleted objects meanwhile. It begins with the bases.
+		previous := ids
+		if ids, err = a.listBasesNewestFirst(ctx); err == nil && !slices.ContainsFunc(previous, func(id baseID) bool { return !slices.Contains(ids, id) }) {
+			return report, nil
+		}
 	}
+	return nil, cmp.Or(err, errNoBase)
+}
+
+func (a *Archive) checkListedObjects(ctx context.Context, ids []baseID) (*Report, error) {
 	report, bases, failures := &Report{BaseCount: len(ids)}, make([]base, len(ids)), make([]error, len(ids))
 	_ = adminclient.RunLimited(ctx, len(ids), prefetchCount, func(ctx context.Context, index int) error { // Only ctx can fail it.
 		b := &bases[index]
@@ -42,13 +57,21 @@ func (a *Archive) CheckObjects(ctx context.Context) (*Report, error) {
 		return nil
 	})
 	first := slices.MinFunc(ids, func(a, b baseID) int { return cmp.Compare(a.firstSegment, b.firstSegment) }).firstSegment
-	numbers, err := a.listSegments(ctx, first)
+	numbers, err := a.listSegments(ctx, 1)
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return nil, err
 	}
 	if index := slices.IndexFunc(bases, func(b base) bool { return b.header != nil }); index >= 0 {
 		report.Source = bases[index].header.Source
 	}
+	// No restore needs the segments before first, so they may be missing.
+	unneededCount, _ := slices.BinarySearch(numbers, first)
+	for s := range a.readSegments(ctx, math.MaxUint64, numbers[:unneededCount], a.verifyPayload) {
+		if !errors.Is(s.err, fs.ErrNotExist) {
+			report.addProblem(s.err)
+		}
+	}
+	numbers = numbers[unneededCount:]
 	chains := newChainIndex(report.Source)
 	for s := range a.readSegments(ctx, first, numbers, a.verifyPayload) {
 		if err := context.Cause(ctx); err != nil {
@@ -103,7 +126,7 @@ func addLineage(groups []slotGroup, l lineage) []slotGroup {
 		if last := min(l.completeTime, group.limit); last >= l.base.time {
 			group.intervals = append(group.intervals, Interval{l.base.time, last})
 		}
-		groups[index] = slotGroup{group.slots.ComputeIntersection(l.slots), group.intervals, l.base.time - 1}
+		groups[index] = slotGroup{group.slots.ComputeIntersection(l.slots), group.intervals, min(group.limit, l.base.time-1)}
 	}
 	return groups
 }

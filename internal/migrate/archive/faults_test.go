@@ -1,15 +1,22 @@
 package archive
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/objectstore"
 )
 
 // visitRestored passes the state of each shard at target to visit.
@@ -258,4 +265,95 @@ func TestPausedWriterDoesNotRecreateExpiredSegments(t *testing.T) {
 	}
 	require.NoError(t, h.writer.deleteExpired(h.ctx, h.now))
 	require.ErrorIs(t, paused.storeSegment(h.ctx, next), errOtherWriter)
+}
+
+func TestArchiveRecoversFromAWriterClockThatWasAhead(t *testing.T) {
+	for _, minBaseTime := range []Time{0, testStartTime + 3_600_000} {
+		h := newHarness(t)
+		h.writeSample()
+		h.now, h.stoppedDuration = h.now+3_600_000, 3_600_000
+		h.synchronizeArchive(minBaseTime)
+		h.now, h.stoppedDuration = h.now-3_600_000, 0
+		h.restartWriter()
+		for range 3 {
+			h.setValue("b", fmt.Sprint(h.now))
+			h.synchronizeArchive(0)
+		}
+		h.requireRestored(h.now, h.getHashes())
+		restorable := h.listRestorable()
+		require.Equal(t, h.now, restorable[len(restorable)-1].Last)
+		h.epochKey++
+		h.setValue("b", "after a gap")
+		h.synchronizeArchive(0)
+		h.requireRestored(Latest, h.getHashes())
+	}
+}
+
+// interceptedStore calls beforeOpen before each read.
+type interceptedStore struct {
+	objectstore.Store
+	beforeOpen func()
+}
+
+func (s interceptedStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
+	s.beforeOpen()
+	return s.Store.OpenObject(ctx, name)
+}
+
+func TestCheckReadsUnneededSegmentsAndOutlastsRetention(t *testing.T) {
+	h := newHarness(t)
+	for range 6 {
+		h.synchronizeArchive(h.now + 1)
+	}
+	reader := Archive{Store: interceptedStore{h.Store, sync.OnceFunc(func() { assert.NoError(t, h.writer.deleteExpired(h.ctx, h.now)) })}}
+	report, err := reader.CheckObjects(h.ctx)
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
+
+	h.store.Store(formatSegmentName(1), []byte("damaged"))
+	report, err = reader.CheckObjects(h.ctx)
+	require.NoError(t, err)
+	require.Len(t, report.Problems, 1)
+}
+
+func TestLagOmitsAShardThatHasNoFeed(t *testing.T) {
+	h := newHarness(t)
+	h.synchronizeArchive(0)
+	h.restartWriter()
+	h.writer.setFeedCount(1)
+	h.advanceTime(1000)
+	require.NoError(t, h.readFeed(0))
+	h.flushSegment()
+	require.Equal(t, h.now, h.writer.getCompleteTime())
+}
+
+// fullStore accepts no object until one is deleted.
+type fullStore struct {
+	objectstore.Store
+	hasSpace atomic.Bool
+}
+
+func (s *fullStore) CreateObject(ctx context.Context, name string, input io.Reader, size int64) error {
+	if !s.hasSpace.Load() {
+		return syscall.ENOSPC
+	}
+	return s.Store.CreateObject(ctx, name, input, size)
+}
+
+func (s *fullStore) DeleteObject(ctx context.Context, name string) error {
+	s.hasSpace.Store(true)
+	return s.Store.DeleteObject(ctx, name)
+}
+
+func TestStartOnAFullDiskDeletesExpiredObjects(t *testing.T) {
+	h := newHarness(t)
+	h.now = getCurrentTime().addDuration(-time.Hour)
+	for range 4 {
+		h.synchronizeArchive(h.now + 1)
+	}
+	h.Store = &fullStore{Store: h.Store}
+	archiver := Archiver{Options: Options{Retention: 2 * time.Hour}, writer: h.writer}
+	require.ErrorIs(t, archiver.storeFirstSegment(h.ctx), syscall.ENOSPC)
+	archiver.Retention = time.Minute
+	require.NoError(t, archiver.storeFirstSegment(h.ctx))
 }

@@ -58,15 +58,15 @@ func (w *writer) recordLostSegment(number uint64) {
 	defer w.mutex.Unlock()
 	w.lastLostSegment = max(w.lastLostSegment, number)
 	for shard, id := range w.lastBases {
-		if w.lacksSegments(id) {
+		if w.isOutdated(id) {
 			w.storedTimes[shard] = 0
 		}
 	}
 }
 
-// lacksSegments needs the mutex.
-func (w *writer) lacksSegments(id baseID) bool {
-	return id.firstSegment > 0 && id.firstSegment <= w.lastLostSegment
+// isOutdated reports whether a restore from id cannot reach the present. It needs the mutex.
+func (w *writer) isOutdated(id baseID) bool {
+	return id.firstSegment > 0 && id.firstSegment <= max(w.lastLostSegment, w.clockStepSegment)
 }
 
 // forgetMissingBases makes a base due for each shard whose last one has disappeared.

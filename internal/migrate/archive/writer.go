@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -20,8 +21,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// maxPendingSize is the size of the buffered records from which no more are accepted.
-const maxPendingSize = 64 << 20
+const (
+	// maxPendingSize is the size of the buffered records from which no more are accepted.
+	maxPendingSize = 64 << 20
+	// maxClockStep is how far the writer's clock may go back without new bases. A restore would stop at the segments from before the step.
+	maxClockStep = time.Second
+)
 
 var (
 	errNewHistory  = errors.New("the feed has begun a new history")
@@ -47,6 +52,11 @@ type writer struct {
 	storedTimes map[int]Time
 	// lastLostSegment is the highest number that the store is known to have lost.
 	lastLostSegment uint64
+	// segmentTime is that of the last segment, and clockStepSegment the last before which the clock went back.
+	segmentTime      Time
+	clockStepSegment uint64
+	// feedCount is that of the last FEEDS, or 0. A shard that release 0.4.0 has retired has no feed.
+	feedCount int
 	// lastBases has a firstSegment of 0 for a shard that needed none. baseCounts holds the number of records in each.
 	lastBases  map[int]baseID
 	baseCounts map[int]uint64
@@ -93,6 +103,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 	case last.isEncrypted != (len(a.Recipients) > 0):
 		return nil, fmt.Errorf("encryption cannot be turned on or off in an existing archive (encrypted: %t): check --recipients-file, or use a new location", last.isEncrypted)
 	}
+	w.segmentTime = last.time
 	for _, stored := range last.sections {
 		w.pending[stored.shard] = stored.newSuccessor()
 		if id, hasBase := w.lastBases[stored.shard]; hasBase {
@@ -252,6 +263,10 @@ func (w *writer) takeSegment(getTime func() Time) (*encodedSegment, error) {
 	var parts []io.Reader
 	w.mutex.Lock()
 	s := &encodedSegment{header: header{Source: w.source, name: formatSegmentName(w.lastSegment + 1), time: getTime(), describesMoves: true}}
+	if s.time < w.segmentTime.addDuration(-maxClockStep) {
+		w.clockStepSegment = w.lastSegment + 1
+	}
+	w.segmentTime = s.time
 	for _, shard := range slices.Sorted(maps.Keys(w.pending)) {
 		pending := w.pending[shard]
 		s.sections, parts = append(s.sections, *pending), append(parts, bytes.NewReader(pending.records))
@@ -284,7 +299,7 @@ func (w *writer) storeSegment(ctx context.Context, s *encodedSegment) error {
 func (w *writer) updateStoredTimes(sections []section) {
 	for _, stored := range sections {
 		completeTime := max(stored.completeTime, stored.absentTime)
-		if base := w.lastBases[stored.shard]; base.chainID == stored.chainID && base.time <= completeTime && !w.lacksSegments(base) {
+		if base := w.lastBases[stored.shard]; base.chainID == stored.chainID && base.time <= completeTime && !w.isOutdated(base) {
 			w.storedTimes[stored.shard] = completeTime
 		}
 	}
@@ -308,8 +323,20 @@ func (w *writer) compareSegment(ctx context.Context, s *encodedSegment) error {
 func (w *writer) getCompleteTime() Time {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.storedTimes) == 0 {
+	completeTime := Latest
+	for shard, storedTime := range w.storedTimes {
+		if w.feedCount == 0 || shard < w.feedCount {
+			completeTime = min(completeTime, storedTime)
+		}
+	}
+	if completeTime == Latest {
 		return 0
 	}
-	return slices.Min(slices.Collect(maps.Values(w.storedTimes)))
+	return completeTime
+}
+
+func (w *writer) setFeedCount(feedCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.feedCount = feedCount
 }

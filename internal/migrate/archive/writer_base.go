@@ -25,7 +25,7 @@ func (w *writer) planBase(shard int, minTime Time) (id baseID, isDue bool) {
 	if last.firstSegment > 0 && pending.end != kv.FeedBeginning {
 		neededCount = max(neededCount, 1)
 	}
-	if isDue = last.chainID != pending.chainID || last.time < minTime || w.baseCounts[shard] < neededCount || w.lacksSegments(last); isDue {
+	if isDue = last.chainID != pending.chainID || last.time < minTime || w.baseCounts[shard] < neededCount || w.isOutdated(last); isDue {
 		w.plannedSegments[shard] = id.firstSegment
 	}
 	return id, isDue
