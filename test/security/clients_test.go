@@ -42,9 +42,13 @@ func TestClientPortEnforcesRoles(t *testing.T) {
 	s.expectReplies("AUTH admin guess\r\n"+get, "WRONGPASS", closedReply)
 
 	reader, writer := c.openSession(leader, "reader"), c.openSession(leader, "writer")
+	c.changeFiles("user", "set-role", "writer", "admin")
+	former := c.openSession(leader, "writer")
+	former.expectReplies("MULTI\r\nCLIENT LIST", "OK", "QUEUED")
 	c.runCommand("user", "remove", "reader")
 	c.changeFiles("user", "set-role", "writer", "read-only")
 	reader.expectReplies(get, closedReply)
+	former.expectReplies("EXEC", "NOPERM")
 	writer.expectReplies("DEL private-key\r\n"+get, "NOPERM", "private-value")
 
 	c.openSession(leader, "writer").expectReplies("POST /private-key HTTP/1.1\r\n\r\n"+get, "ERR Protocol error: received an HTTP request", closedReply)

@@ -123,7 +123,7 @@ func (s *atomicShard) runTick() {
 // proposeExpiries does the work of a replica's leader.
 func (s *atomicShard) proposeExpiries() {
 	commands := []kv.Command{{Op: kv.OpExpireKeys}}
-	addHold := func(key, holdID []byte) {
+	addHold := func(key, holdID []byte, _ raft.LogTime) {
 		commands = append(commands, kv.Command{Op: kv.OpExpireHold, Keys: [][]byte{bytes.Clone(key)}, TargetID: bytes.Clone(holdID), Retention: requestIDRetention})
 	}
 	addKey := func(key []byte, _ int) { commands[0].Keys = append(commands[0].Keys, bytes.Clone(key)) }

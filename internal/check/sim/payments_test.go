@@ -40,7 +40,9 @@ func (c *ledgerComparison) compareCommand(command ledger.Command) {
 
 func (c *ledgerComparison) expireHolds() {
 	var holds []ledger.Request
-	for c.state.VisitDueHolds(raft.LogTime(c.now), func(key, id []byte) { holds = append(holds, ledger.Request{Key: string(key), ID: string(id)}) }) {
+	for c.state.VisitDueHolds(raft.LogTime(c.now), func(key, id []byte, _ raft.LogTime) {
+		holds = append(holds, ledger.Request{Key: string(key), ID: string(id)})
+	}) {
 	}
 	require.Len(c.t, holds, c.model.CountDueHolds(c.now), "seed %d", c.seed)
 	for _, hold := range holds {

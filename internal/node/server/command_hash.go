@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ func listHashCommands() []command {
 		newRead("hgetall", 2, readAllFields),
 		newRead("hkeys", 2, newFieldLister(partField)),
 		newRead("hvals", 2, newFieldLister(partValue)),
-		newRead("hscan", -3, readHashScan),
+		{name: "hscan", arity: -3, role: roleRead, keys: singleKey, read: readHashScan, readsOnlyValues: true, estimateExtraCost: estimateHashScanCost},
 		newRead("hrandfield", -2, readRandomFields),
 		{name: "hset", arity: -4, role: roleWrite, keys: singleKey, parseWrite: newFieldsParser(kv.OpHashSet)},
 		{name: "hmset", arity: -4, role: roleWrite, keys: singleKey, parseWrite: newFieldsParser(kv.OpHashSet), appendResult: appendStatusResult},
@@ -157,9 +158,28 @@ func newFieldLister(part pairParts) hashReader {
 	}
 }
 
+// estimateHashScanCost considers every argument that could be a pattern which examines a byte more than once.
+func estimateHashScanCost(state *kv.State, arguments [][]byte) int {
+	patternSize := 0
+	for _, argument := range arguments[1:] {
+		if bytes.ContainsAny(bytes.TrimSuffix(argument, []byte("*")), "*[") {
+			patternSize = max(patternSize, len(argument))
+		}
+	}
+	hashSize, _ := state.GetValueSize(arguments[0])
+	return min(hashSize*patternSize, maxHashScanCost) * matchStepCost
+}
+
 // readHashScan returns all matching fields in one call, as Redis does for a small hash.
-func readHashScan(output []byte, _ resp.Version, hash kv.Hash, arguments [][]byte) []byte {
-	parts, partCount := partField|partValue, 2
+func readHashScan(output []byte, state *kv.State, r *session.Request) []byte {
+	value, keyType := state.GetTypedValue(r.Arguments[0])
+	hash, arguments, parts, partCount := kv.Hash(value), r.Arguments[1:], partField|partValue, 2
+	if _, err := parseScanOptions(arguments[:1]); err != nil {
+		return appendError(output, err)
+	}
+	if r.ExtraCost = len(value); keyType == kv.TypeString {
+		return appendError(output, errWrongType)
+	}
 	for index := 1; index < len(arguments); index += 2 {
 		if isKeyword(arguments[index], "novalues") {
 			arguments, parts, partCount = slices.Concat(arguments[:index], arguments[index+1:]), partField, 1
@@ -179,7 +199,9 @@ func readHashScan(output []byte, _ resp.Version, hash kv.Hash, arguments [][]byt
 		if cost += len(field) * len(options.pattern); cost > maxHashScanCost {
 			return appendError(output, errHashScanCost)
 		}
-		if matchGlob(options.pattern, field) {
+		// The size of the hash pays for about one pass over each field.
+		isMatch, stepCount := matchGlobCounting(options.pattern, field)
+		if r.ExtraCost += max(stepCount-2*len(field), 0) * matchStepCost; isMatch {
 			matches = matches.AppendField(field, value)
 		}
 	}

@@ -60,7 +60,12 @@ func parseVoid(write *kv.Command, arguments [][]byte) (err error) {
 	} else if len(options) > 0 {
 		err = fmt.Errorf("%w: expected VOID key target_id request_id [AMOUNT n]", errSyntax)
 	}
-	return cmp.Or(checkRequestID("target_id", write.TargetID), checkRequestID("request_id", write.RequestID), err)
+	// The target can be a DEBIT, which accepts any ID. Only "VOID key AMOUNT n" means that both IDs are omitted.
+	checkTarget := checkRequestIDSize
+	if _, isInteger := resp.ParseInteger(write.RequestID); isInteger && isKeyword(write.TargetID, "amount") {
+		checkTarget = checkRequestID
+	}
+	return cmp.Or(checkTarget("target_id", write.TargetID), checkRequestID("request_id", write.RequestID), err)
 }
 
 // parseSetLimit parses "SETLIMIT key limit request_id".

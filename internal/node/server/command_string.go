@@ -75,7 +75,7 @@ func parseGetEx(write *kv.Command, arguments [][]byte) (err error) {
 	}
 	write.Op, write.ReturnsPrevious, write.KeepsTTL = kv.OpGetEx, true, len(arguments) == 2
 	if expiry.isSet() {
-		if write.TTL, err = expiry.parseTTL(arguments[0]); write.TTL == 0 {
+		if write.TTL, err = expiry.parseTTL(write, arguments[0]); write.TTL == 0 {
 			write.Op = kv.OpGetDel
 		}
 	}

@@ -40,8 +40,16 @@ var (
 	unixMilliseconds     = timeFormat{unit: milliseconds, isAbsolute: true}
 )
 
+// resolveWallTime takes the WallTime of a read or write. Only a script sets that, because its log time stands still.
+func resolveWallTime(wallTime int64) int64 {
+	if wallTime == 0 {
+		return time.Now().UnixMilli()
+	}
+	return wallTime
+}
+
 // parseTTL parses an expiry argument of the named command. It returns 0 for a time that is not in the future.
-func (f timeFormat) parseTTL(commandName, argument []byte) (time.Duration, error) {
+func (f timeFormat) parseTTL(write *kv.Command, commandName, argument []byte) (time.Duration, error) {
 	count, err := parseInteger(argument)
 	// Around this bound, Redis finds that the expiry time overflows.
 	if maxCount := math.MaxInt64 / 2 / f.unit.Milliseconds(); count > maxCount || count < -maxCount {
@@ -49,7 +57,7 @@ func (f timeFormat) parseTTL(commandName, argument []byte) (time.Duration, error
 	}
 	ttlMilliseconds := count * f.unit.Milliseconds()
 	if f.isAbsolute {
-		ttlMilliseconds -= time.Now().UnixMilli()
+		ttlMilliseconds -= resolveWallTime(write.WallTime)
 	}
 	if ttlMilliseconds > MaxTTL.Milliseconds() {
 		return 0, fmt.Errorf("%w: %d exceeds the maximum of %d years", newExpireTimeError(commandName), count, maxTTLYears)
@@ -58,11 +66,11 @@ func (f timeFormat) parseTTL(commandName, argument []byte) (time.Duration, error
 }
 
 // parsePositiveTime is parseTTL for an argument that must be positive. Only a Unix time can give 0.
-func (f timeFormat) parsePositiveTime(commandName, argument []byte) (time.Duration, error) {
+func (f timeFormat) parsePositiveTime(write *kv.Command, commandName, argument []byte) (time.Duration, error) {
 	if count, isValid := resp.ParseInteger(argument); isValid && count <= 0 {
 		return 0, newExpireTimeError(commandName)
 	}
-	return f.parseTTL(commandName, argument)
+	return f.parseTTL(write, commandName, argument)
 }
 
 func newExpireTimeError(commandName []byte) error {
@@ -93,8 +101,8 @@ func (o *expiryOption) acceptOption(name, value []byte) bool {
 	return false
 }
 
-func (o *expiryOption) parseTTL(commandName []byte) (time.Duration, error) {
-	return o.format.parsePositiveTime(commandName, o.text)
+func (o *expiryOption) parseTTL(write *kv.Command, commandName []byte) (time.Duration, error) {
+	return o.format.parsePositiveTime(write, commandName, o.text)
 }
 
 func newTTLReader(format timeFormat) readFunc {
@@ -109,13 +117,16 @@ func newTTLReader(format timeFormat) readFunc {
 		// Expiry times are rounded up to a millisecond, and the reply must not exceed the TTL that was set.
 		count, unit := ttl.Milliseconds(), format.unit.Milliseconds()
 		if format.isAbsolute {
-			count += time.Now().UnixMilli()
+			count += resolveWallTime(r.WallTime)
 		}
 		return resp.AppendInteger(output, (count+unit/2)/unit)
 	}
 }
 
 func answerTime(_ *connection, output []byte, _ [][]byte) ([]byte, error) {
-	now := time.Now()
-	return resp.AppendCommand(output, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/int(time.Microsecond))), nil
+	return appendTime(output, time.Now()), nil
+}
+
+func appendTime(output []byte, now time.Time) []byte {
+	return resp.AppendCommand(output, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/int(time.Microsecond)))
 }

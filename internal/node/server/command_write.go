@@ -42,7 +42,7 @@ func parseSet(write *kv.Command, arguments [][]byte) (err error) {
 	if deferred.format.isAbsolute && write.Op == kv.OpSetOnce {
 		return errors.New("ID cannot be combined with EXAT or PXAT: use EX or PX")
 	}
-	if write.TTL, err = deferred.parseTTL([]byte("set")); write.TTL == 0 {
+	if write.TTL, err = deferred.parseTTL(write, []byte("set")); write.TTL == 0 {
 		write.Op = kv.OpSetExpired
 	}
 	return err
@@ -103,7 +103,7 @@ func parseSetNX(write *kv.Command, arguments [][]byte) error {
 func newSetExParser(format timeFormat) writeParser {
 	return func(write *kv.Command, arguments [][]byte) (err error) {
 		write.Op, write.Values = kv.OpSet, append(write.Values, arguments[3])
-		write.TTL, err = format.parsePositiveTime(arguments[0], arguments[2])
+		write.TTL, err = format.parsePositiveTime(write, arguments[0], arguments[2])
 		return err
 	}
 }
@@ -153,7 +153,7 @@ func newExpireParser(format timeFormat) writeParser {
 		if write.ExpireFlags, err = parseExpireFlags(arguments[3:]); err != nil {
 			return err
 		}
-		write.TTL, err = format.parseTTL(arguments[0], arguments[2])
+		write.TTL, err = format.parseTTL(write, arguments[0], arguments[2])
 		return err
 	}
 }

@@ -24,6 +24,9 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	}
 	command, arguments, err := c.authorizeCommand(found, arguments)
 	switch {
+	case err != nil && c.mode == modeTransaction && found != nil && found.name == "exec":
+		c.endTransaction()
+		return codedError("EXECABORT Transaction discarded because of: " + err.Error())
 	case err != nil:
 		return err
 	case c.mode == modeTransaction && command.allowedModes&modeTransaction == 0:

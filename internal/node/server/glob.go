@@ -4,24 +4,33 @@ package server
 // (path.Match differs: it decodes UTF-8 and stops at slashes.) Only the latest * is ever retried, so the
 // time is at most proportional to len(pattern) * len(text).
 func matchGlob(pattern, text []byte) bool {
+	isMatch, _ := matchGlobCounting(pattern, text)
+	return isMatch
+}
+
+// matchGlobCounting also returns the number of times that it has examined a byte of pattern.
+func matchGlobCounting(pattern, text []byte) (isMatch bool, stepCount int) {
 	var retryPattern, retryText []byte
 	for len(text) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
-			retryPattern, retryText = pattern, text
-		} else if size, isMatch := matchElement(pattern, text[0]); isMatch {
+			retryPattern, retryText, stepCount = pattern, text, stepCount+1
+			continue
+		}
+		size, isMatch := matchElement(pattern, text[0])
+		if stepCount += size; isMatch {
 			pattern, text = pattern[size:], text[1:]
 		} else if retryText != nil {
 			retryText = retryText[1:]
 			pattern, text = retryPattern, retryText
 		} else {
-			return false
+			return false, stepCount
 		}
 	}
 	for len(pattern) > 0 && pattern[0] == '*' {
 		pattern = pattern[1:]
 	}
-	return len(pattern) == 0
+	return len(pattern) == 0, stepCount
 }
 
 // matchElement matches character against the first element of pattern, and returns that element's size.

@@ -52,7 +52,8 @@ func (c *connection) allowsLinkWrite(command *command, arguments [][]byte) bool 
 
 // AllowsSequencing implements that method of replica.SequencingHost.
 func (s *NodeServer) AllowsSequencing() bool {
-	return !s.sessions.IsRemoved() && s.replica.GetState().GetDataSize() < s.options.Cluster.MemoryLimit && s.replica.CheckMachineMemory() == nil
+	state := s.replica.GetState()
+	return !s.sessions.IsRemoved() && state.GetDataSize() < s.options.Cluster.MemoryLimit && state.HasPaymentCapacity() && s.replica.CheckMachineMemory() == nil
 }
 
 // AppendSequencedReply implements that method of replica.SequencingHost.

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -121,4 +122,41 @@ func TestRetentionIsThatOfTheShardPlusTheGraceAndTheGainOfLogTime(t *testing.T) 
 	var command kv.Command
 	require.NoError(t, kv.DecodeCommand(encoded, &command))
 	require.Equal(t, 7*time.Hour+time.Minute+h.server.options.Cluster.Timing.ComputeMaxLogTimeGain(), command.Retention)
+}
+
+func TestFullShardJudgesATransactionByItsSteps(t *testing.T) {
+	limited := limitedReplica{featureVersion: raft.NewestFeatureVersion}
+	client := startCommittingHarness(t, limited.wrapReplica).trackChanges().connectClient()
+	repeatable := []string{
+		"SET b 100 ID set", "DEBIT b 10 debit", "CREDIT b 5 credit", "SETLIMIT b 500 limit", "AUTHORIZE 1 b 30 order HOLD 600",
+		"CAPTURE b order 5 capture MORE", "VOID b debit void", "FCALL debit 1 b 1 function",
+	}
+	execute := func(commands ...string) string {
+		client.sendCommands(slices.Concat([]string{"MULTI"}, commands, []string{"EXEC"})...)
+		for range len(commands) + 1 {
+			client.readReply()
+		}
+		return client.readReply()
+	}
+	firstReply := execute(repeatable...)
+	limited.isLowOnMemory.Store(true)
+	require.Equal(t, firstReply, execute(repeatable...))
+	for _, command := range slices.Concat(repeatable, []string{"DEL {b}other", "GET b", "CAPTURE b order 1 next MORE", "DEBIT b 1 new", "INCR b", "VOID b unknown other"}) {
+		reply := execute("DEBIT b 10 debit", command)
+		client.sendCommands(command)
+		require.Equal(t, strings.HasPrefix(client.readReply(), "-OOM"), strings.HasPrefix(reply, "-OOM"), command)
+	}
+}
+
+func TestFullShardAnswersTheRepeatOfAnUnappliedDebit(t *testing.T) {
+	limited := limitedReplica{featureVersion: raft.NewestFeatureVersion}
+	h := startHarness(t, limited.wrapReplica)
+	h.connectClient().sendCommands("SET b 100", "DEBIT b 60 swipe")
+	h.waitForProposals(2)
+	limited.isLowOnMemory.Store(true)
+	client := h.connectClient()
+	client.sendCommands("DEBIT b 60 swipe", "DEBIT b 1 new")
+	h.waitForHeldConnection()
+	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
+	client.expectReplies("*[:1 :40]", "-OOM ...")
 }

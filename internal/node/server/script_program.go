@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/script"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -31,6 +32,8 @@ type scriptProgram struct {
 	// write, unless nil, is the whole effect. The scripts are then only compiled, and writeReply is the reply.
 	write      *kv.Command
 	writeReply []byte
+	// wallTime is the only reading of the wall clock in a run. It precedes the log time of the run, so no key expires early.
+	wallTime time.Time
 }
 
 type programStep struct {
@@ -69,7 +72,7 @@ func (c *command) checkScriptable() error {
 
 // Prepare implements session.Program.
 func (p *scriptProgram) Prepare(state *kv.State) (mayRunInline bool) {
-	mayRunInline = true
+	mayRunInline, p.wallTime = true, time.Now()
 	for index := range p.steps {
 		step := &p.steps[index]
 		if step.script == nil && step.command.isScript() {
@@ -91,7 +94,7 @@ func (p *scriptProgram) Run(workspace *kv.Workspace, isInline bool) session.Prog
 	if runner.engine == nil {
 		runner.engine = script.NewEngine()
 	}
-	runner.workspace, runner.access = workspace, p.access
+	runner.workspace, runner.access, runner.wallTime = workspace, p.access, p.wallTime
 	runner.engine.ResetBudget(limits)
 	reply, err := p.runSteps(runner)
 	elapsed := runner.engine.GetElapsedTime()
@@ -160,6 +163,7 @@ type scriptRunner struct {
 	workspace *kv.Workspace
 	step      *programStep
 	access    *executionAccess
+	wallTime  time.Time
 	// Scratch space of one command.
 	write       kv.Command
 	read        session.Request
@@ -200,13 +204,15 @@ func (r *scriptRunner) appendReply(output []byte, version resp.Version, argument
 	switch {
 	case err != nil:
 		return nil, err
+	case command.name == "time":
+		return appendTime(output, r.wallTime), nil
 	case command.isStateless:
 		return command.answer(nil, output, arguments)
 	case command.read != nil:
-		r.read = session.Request{Version: version, Arguments: arguments[1:]}
+		r.read = session.Request{Version: version, Arguments: arguments[1:], WallTime: r.wallTime.UnixMilli()}
 		return command.read(output, r.workspace.GetState(), &r.read), nil
 	}
-	r.write = kv.Command{Keys: r.write.Keys, Values: r.write.Values[:0]}
+	r.write = kv.Command{Keys: r.write.Keys, Values: r.write.Values[:0], WallTime: r.wallTime.UnixMilli()}
 	if err := command.parseWrite(&r.write, arguments); err != nil {
 		return nil, err
 	}

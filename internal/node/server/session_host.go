@@ -38,6 +38,10 @@ func (h sessionHost) CheckMemory(command []byte) error {
 		state.BeginSweep()
 		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
 	}
+	if !state.HasPaymentCapacity() {
+		state.BeginSweep()
+		err, hasSettlementSpace = errors.New("this shard remembers as many payments as it can address"), false
+	}
 	if err == nil || state.IsDuplicateRequest(command) || hasSettlementSpace && state.IsSettlement(command) {
 		return nil
 	}

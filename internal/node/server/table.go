@@ -32,6 +32,9 @@ type command struct {
 	// cost is what a read or an answer takes of a connection's quota, apart from its bytes.
 	cost int
 
+	// estimateExtraCost is session.Command.EstimateExtraCost.
+	estimateExtraCost func(state *kv.State, arguments [][]byte) int
+
 	// answer appends the reply to a command that does not use the state machine.
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
 	// run replies to a command, or passes it to the session, unless it returns an error.
@@ -77,6 +80,7 @@ type command struct {
 
 func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
+	execution.EstimateExtraCost = c.estimateExtraCost
 	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
 	switch {
 	case c.appendResult != nil:

@@ -144,6 +144,12 @@ func runExec(c *connection, _ [][]byte) error {
 		return errExecAborted
 	}
 	localCommands := t.localCommands
+	// The user may have lost rights since a command was queued. queueBatch checks the reads and writes.
+	for _, local := range localCommands {
+		if err := c.checkAccess(local.command, local.arguments); err != nil {
+			return err
+		}
+	}
 	commandCount := t.commandCount
 	filter := func(output, reply []byte) []byte {
 		return spreadUncertainError(c.appendExecReply(output, reply, version, localCommands), len(output), version, commandCount)

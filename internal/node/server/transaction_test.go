@@ -89,15 +89,18 @@ func TestTransactionBeyondALimitExecutesNothing(t *testing.T) {
 		watchedKeys, commands []string
 		expected              string
 	}{
-		"most commands":        {nil, slices.Repeat([]string{"GET b"}, maxTransactionCommands-1), "*[:1 1 ..."},
-		"too many commands":    {nil, slices.Repeat([]string{"GET b"}, maxTransactionCommands), "-EXECABORT ..."},
-		"largest value":        {keys[:100], []string{"SET {b}new " + value}, "*[:1 +OK]"},
-		"two large values":     {nil, []string{"SET {b}new " + value, "SET {b}new " + value}, "-EXECABORT ..."},
-		"oversized request":    {nil, []string{"SET {b}new " + value + value}, "-EXECABORT ..."},
-		"most watched keys":    {keys[1:], nil, "*[:1]"},
-		"too many watched":     {keys, nil, "-EXECABORT ..."},
-		"large reads":          {nil, slices.Repeat([]string{"GET {b}large"}, 17), "-EXECABORT limit exceeded..."},
-		"reads of a new value": {nil, append([]string{"SET {b}new " + value}, slices.Repeat([]string{"GET {b}new"}, 100)...), "-EXECABORT limit exceeded..."},
+		"most commands":         {nil, slices.Repeat([]string{"GET b"}, maxTransactionCommands-1), "*[:1 1 ..."},
+		"too many commands":     {nil, slices.Repeat([]string{"GET b"}, maxTransactionCommands), "-EXECABORT ..."},
+		"largest value":         {keys[:100], []string{"SET {b}new " + value}, "*[:1 +OK]"},
+		"two large values":      {nil, []string{"SET {b}new " + value, "SET {b}new " + value}, "-EXECABORT ..."},
+		"oversized request":     {nil, []string{"SET {b}new " + value + value}, "-EXECABORT ..."},
+		"most watched keys":     {keys[1:], nil, "*[:1]"},
+		"too many watched":      {keys, nil, "-EXECABORT ..."},
+		"large reads":           {nil, slices.Repeat([]string{"GET {b}large"}, 17), "-EXECABORT limit exceeded..."},
+		"increments of a field": {nil, slices.Repeat([]string{"HINCRBY {b}hash field 1"}, maxTransactionCommands-1), "*[:1 :1 :2 ..."},
+		"values of a field":     {nil, slices.Repeat([]string{"HSET {b}hash field " + value[:100]}, 2000), "*[:1 :1 :0 ..."},
+		"copies of a field":     {nil, append([]string{"HSET {b}hash large " + value[:100_000]}, slices.Repeat([]string{"HINCRBY {b}hash field 1"}, 200)...), "-EXECABORT limit exceeded..."},
+		"reads of a new value":  {nil, append([]string{"SET {b}new " + value}, slices.Repeat([]string{"GET {b}new"}, 100)...), "-EXECABORT limit exceeded..."},
 	} {
 		client := startCommittingHarness(t).trackChanges().connectClient()
 		requests := []string{"SET {b}large " + value}
@@ -221,5 +224,29 @@ func TestSeparateMultiClosesTheConnectionOfALibraryThatMayStopReading(t *testing
 		client.runScript(handshake + " => ...\nMULTI => +OK\nSET b 1 => +QUEUED\nEXEC => *[+OK]")
 		client.runScript("MULTI => -ERR MULTI is not supported as a separate request...")
 		client.expectReplies("EOF")
+	}
+}
+
+func TestPatternMatchingCountsTowardTheCostOfATransaction(t *testing.T) {
+	client := startCommittingHarness(t).trackChanges().connectClient()
+	client.runScript("HSET b " + strings.Repeat("a", 4000) + " 1 => :1")
+	for pattern, expected := range map[string]string{"*" + strings.Repeat("a", 254) + "b": "-EXECABORT limit exceeded...", "*b": "*[*[0 *[]] ..."} {
+		client.sendCommands(slices.Concat([]string{"MULTI"}, slices.Repeat([]string{"HSCAN b 0 MATCH " + pattern}, 200), []string{"EXEC"})...)
+		client.expectReplies(slices.Concat([]string{"+OK"}, slices.Repeat([]string{"+QUEUED"}, 200), []string{expected})...)
+	}
+}
+
+func TestExecWithArgumentsEndsTheTransaction(t *testing.T) {
+	startCommittingHarness(t).connectClient().runScript(`MULTI => +OK
+		SET b 1 => +QUEUED
+		EXEC now => -EXECABORT Transaction discarded because of: wrong number of arguments...
+		GET b => nil`)
+}
+
+func TestVoidAcceptsEveryIDOfADebit(t *testing.T) {
+	client := startCommittingHarness(t).trackChanges().connectClient()
+	client.runScript("SET b 100 => +OK")
+	for _, name := range optionNames {
+		client.runScript(fmt.Sprintf("DEBIT b 10 %s => *[:1 :90]\nVOID b %[1]s void-%[1]s => *[...\nGET b => 100", name))
 	}
 }

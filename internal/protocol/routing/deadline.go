@@ -16,7 +16,7 @@ const (
 	maxReadingAge = time.Minute
 )
 
-// nodeDeadline makes the node refuse a DEBIT or CREDIT that arrives too late. Only the node can: a proxy may
+// nodeDeadline makes the node refuse a write with a request ID that arrives too late. Only the node can: a proxy may
 // hold a request after its connection has closed, and this process may pause just before it writes one.
 type nodeDeadline struct {
 	// nodeTime is a reading of the node's clock that had arrived by receiveTime, or 0 if the node has no CLIENT DEADLINE.
@@ -32,12 +32,12 @@ func (c *Connection[P]) recordNodeTime(milliseconds int64) {
 	c.deadline.nodeTime, c.deadline.receiveTime = time.Duration(milliseconds)*time.Millisecond, c.router.host.ReadClock()
 }
 
-// prepareDeadline precedes each attempt of request.
+// prepareDeadline precedes each attempt of request. A plain write can be a transaction that has a request ID.
 func (c *Connection[P]) prepareDeadline(request *Request[P]) {
-	if request.Class != DeduplicatedWrite || c.deadline.nodeTime == 0 {
+	if !request.Class.IsWrite() || c.deadline.nodeTime == 0 {
 		return
 	}
-	if deadline := (request.StartTime + c.pipeline.getRetryTimeout(request.Class) + WriteTimeout).Truncate(deadlineGranularity); deadline != c.deadline.current {
+	if deadline := (request.StartTime + c.pipeline.getRetryTimeout(DeduplicatedWrite) + WriteTimeout).Truncate(deadlineGranularity); deadline != c.deadline.current {
 		c.sendDeadline(deadline)
 	}
 }

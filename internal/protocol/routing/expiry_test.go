@@ -66,6 +66,11 @@ func convertToNodeTime(hostTime time.Duration) time.Duration {
 }
 
 func TestNodeDeadlineIsNeverLateAndAtMostSlightlyEarly(t *testing.T) {
+	checkNodeDeadlines(t, DeduplicatedWrite)
+	checkNodeDeadlines(t, PlainWrite) // It can be a transaction with a debit.
+}
+
+func checkNodeDeadlines(t *testing.T, class Class) {
 	s := newFakeShard(t, DefaultRetryTimeout)
 	s.submitRequest(PlainWrite)
 	socket := s.leader.sockets[0]
@@ -73,8 +78,8 @@ func TestNodeDeadlineIsNeverLateAndAtMostSlightlyEarly(t *testing.T) {
 	for _, idleDuration := range []time.Duration{time.Second, 59500 * time.Millisecond, 10 * time.Minute} {
 		s.advanceClock(idleDuration)
 		previousCount, limit := len(socket.deadlines), s.now+DefaultRetryTimeout+WriteTimeout
-		s.submitRequest(DeduplicatedWrite)
-		s.submitRequest(DeduplicatedWrite)
+		s.submitRequest(class)
+		s.submitRequest(class)
 		require.Len(t, socket.deadlines, previousCount+1)
 		require.IsIncreasing(t, []time.Duration{convertToNodeTime(limit - 3*time.Second), socket.deadlines[previousCount], convertToNodeTime(limit)})
 	}
@@ -92,7 +97,7 @@ func TestNodeTimeIsRefreshedWhilePlainWritesAreInFlight(t *testing.T) {
 		s.advanceClock(writeInterval)
 	}
 	refreshCount, limit := len(socket.deadlines), s.now+DefaultRetryTimeout+WriteTimeout
-	require.LessOrEqual(t, refreshCount, minuteCount)
+	require.LessOrEqual(t, refreshCount, int(minuteCount*time.Minute/deadlineGranularity))
 	s.submitRequest(DeduplicatedWrite)
 	require.IsIncreasing(t, []time.Duration{convertToNodeTime(limit - 3*time.Second), socket.deadlines[refreshCount], convertToNodeTime(limit)})
 }

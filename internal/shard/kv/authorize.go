@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // In this file, s.current is the authorization, and s.updates has an element for each key of the command.
@@ -197,6 +198,10 @@ func (s *State) storeAuthorization(command *Command, charged *storedPayment) {
 		current.Status, charged.Status = StatusApproved, StatusHeld
 		if command.TTL > 0 {
 			charged.expiry = max(charged.expiry, s.computeKeyExpiry(command.TTL))
+		}
+		if charged != current && s.version >= raft.FeatureVersionCorrections {
+			charged.payload = append(charged.payload[:0], raisedMarker)
+			current.expiry = max(current.expiry, computeRetentionEnd(charged.expiry, command.Retention))
 		}
 		if s.putHold(charged); charged == current {
 			return

@@ -8,6 +8,9 @@ import (
 // A reference to a cell is its size class above positionBits bits of position.
 const positionBits = referenceBits - 6
 
+// maxCellCount is the capacity of a size class. Only tests change it.
+var maxCellCount = 1 << positionBits
+
 const (
 	minCellSize        = 32
 	linearCellSizeStep = 8
@@ -75,7 +78,7 @@ func (s *cellStore) allocateCell(class int) reference {
 		s.arrays = append(s.arrays, cellArray{})
 	}
 	array := &s.arrays[class]
-	if array.cellCount == 1<<positionBits {
+	if array.cellCount == maxCellCount {
 		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount, cellSizes[class]))
 	}
 	array.cellCount++

@@ -41,6 +41,7 @@ func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
 	if s.slots != nil && s.slots.Epoch != entry.Term.GetEpoch() {
 		s.beginSlotEpoch(entry.Term.GetEpoch())
 	}
+	s.version = version
 	switch log := &s.changes; {
 	case version < raft.FeatureVersionTransactions:
 		*log = changeLog{}

@@ -67,7 +67,8 @@ func TestRepeatedDebitDetectsEveryBitFlipInItsRequest(t *testing.T) {
 func TestDataSizeExcludesChecksums(t *testing.T) {
 	const keyCount = 2 * maxSmallValueSize
 	getRecordSize := func(state *State) int64 {
-		return state.GetDataSize() - state.keys.index.getMemoryUsage() - state.requests.index.getMemoryUsage() - state.keys.schedule.getMemoryUsage()
+		spareSize := state.keys.index.computeSpareSize(state.keys.cells.cellCount) + state.requests.index.computeSpareSize(state.requests.live.count)
+		return state.GetDataSize() + spareSize - state.keys.index.getMemoryUsage() - state.requests.index.getMemoryUsage() - state.keys.schedule.getMemoryUsage()
 	}
 	state := NewSeededState(1)
 	t.Cleanup(state.Close)

@@ -102,6 +102,8 @@ type Command struct {
 	KeyOptions  []KeyOption
 	KeyAccess   KeyAccess
 	Transaction *Transaction
+	// WallTime, unless 0, is the Unix time in milliseconds from which the parser counts TTL. It is not encoded.
+	WallTime int64
 }
 
 // Validate returns an error if the operation is unknown, or a field that it uses is out of range. ApplyCommand

@@ -14,8 +14,7 @@ const (
 	// copiedBytesPerUnit take about as long to copy and hash as one byte of short commands takes to apply.
 	copiedBytesPerUnit = 64
 	// minTrackedSize is the size of a command from which CopyEstimator remembers its values.
-	minTrackedSize      = 1 << 10
-	estimateBucketCount = 256
+	minTrackedSize = 1 << 10
 )
 
 // ComputeCopyCost returns the size of the commands that cost as much as copying size bytes of stored values.
@@ -33,20 +32,21 @@ func (s *State) GetCopiedSize() int { return s.copiedSize }
 type CopyEstimator struct {
 	// addedCount numbers the commands.
 	addedCount int
-	buckets    [estimateBucketCount]sizeBucket
-	// extensions holds the terms of each sizeBucket.addedSize.
+	// buckets is indexed by the hash of a key.
+	buckets map[uint64]sizeBucket
+	// extensions has an element for each update of a bucket by an unapplied command.
 	extensions fifo.Queue[extension]
 	command    Command
 	// state is the last argument of EstimateCopySize, or nil.
 	state *State
 }
 
-// sizeBucket describes the unapplied commands on some keys. The last that sets a large value is lastNumber.
-type sizeBucket struct{ lastNumber, maxSize, addedSize int }
+// sizeBucket describes the unapplied commands on one key. The last that sets a large value is lastNumber.
+type sizeBucket struct{ lastNumber, maxSize, addedSize, extensionCount int }
 
 // extension is a command that may add size bytes to a value.
 type extension struct {
-	bucket       *sizeBucket
+	keyHash      uint64
 	number, size int
 }
 
@@ -58,13 +58,17 @@ func (e *CopyEstimator) AddCommand(encoded []byte, pendingCount int) {
 	reader := wire.NewReader(encoded)
 	if op := readOp(&reader); len(encoded) >= minTrackedSize || getOperation(op).copiesValue || op == OpTransaction {
 		e.estimateCommand(encoded, pendingCount, func(key []byte, size int, isExtension bool) {
-			bucket := e.findBucket(key, pendingCount)
-			if isExtension {
-				bucket.addedSize += size
-				e.extensions.Push(extension{bucket, e.addedCount + 1, size})
+			bucket, added := e.findBucket(key, pendingCount), extension{keyHash: xxhash.Sum64(key), number: e.addedCount + 1}
+			if bucket.extensionCount++; isExtension {
+				bucket.addedSize, added.size = bucket.addedSize+size, size
 			} else {
-				bucket.lastNumber, bucket.maxSize = e.addedCount+1, max(bucket.maxSize, size)
+				bucket.lastNumber, bucket.maxSize = added.number, max(bucket.maxSize, size)
 			}
+			if e.buckets == nil {
+				e.buckets = map[uint64]sizeBucket{}
+			}
+			e.buckets[added.keyHash] = bucket
+			e.extensions.Push(added)
 		})
 	}
 	e.addedCount++
@@ -85,9 +89,12 @@ func (e *CopyEstimator) estimateCommand(encoded []byte, pendingCount int, record
 		return e.estimateStep(&e.command, pendingCount, nil, recordSize)
 	}
 	// A step can copy the values of earlier steps.
-	writtenSizes := map[string]int{}
+	writtenSizes, writtenFields := map[string]int{}, fieldSizes{}
 	for step := range e.command.Transaction.decodeSteps() {
 		copySize += e.estimateStep(step, pendingCount, writtenSizes, func(key []byte, size int, isExtension bool) {
+			if step.Op >= OpHashSet && step.Op <= OpHashIncrByFloat {
+				size = writtenFields.addFields(step)
+			}
 			if recordSize(key, size, isExtension); isExtension {
 				size += writtenSizes[string(key)]
 			}
@@ -95,6 +102,25 @@ func (e *CopyEstimator) estimateCommand(encoded []byte, pendingCount int, record
 		})
 	}
 	return copySize
+}
+
+// fieldSizes holds the largest size that the steps of a transaction give to each field, by the hashes of its key and its name.
+type fieldSizes map[[2]uint64]int
+
+// addFields returns the size by which a step on a hash may extend it.
+func (f fieldSizes) addFields(step *Command) (addedSize int) {
+	if step.Op == OpHashDelete || step.Validate() != nil {
+		return 0
+	}
+	keyHash := xxhash.Sum64(step.Keys[0])
+	for rest := Hash(step.Values[0]); len(rest) > 0; {
+		field, _, next := rest.cutField()
+		if name, size := [2]uint64{keyHash, xxhash.Sum64(field)}, len(rest)-len(next); size > f[name] {
+			addedSize, f[name] = addedSize+size-f[name], size
+		}
+		rest = next
+	}
+	return addedSize
 }
 
 func (e *CopyEstimator) estimateStep(step *Command, pendingCount int, writtenSizes map[string]int, recordSize sizeRecorder) (copySize int) {
@@ -130,12 +156,18 @@ func (e *CopyEstimator) estimateValueSize(command *Command, pendingCount int) (s
 }
 
 // findBucket returns the bucket of key, without the commands that are applied.
-func (e *CopyEstimator) findBucket(key []byte, pendingCount int) *sizeBucket {
-	bucket, appliedCount := &e.buckets[xxhash.Sum64(key)%estimateBucketCount], e.addedCount-pendingCount
+func (e *CopyEstimator) findBucket(key []byte, pendingCount int) sizeBucket {
+	appliedCount := e.addedCount - pendingCount
 	for e.extensions.GetLength() > 0 && e.extensions.Peek().number <= appliedCount {
 		applied := e.extensions.Pop()
-		applied.bucket.addedSize -= applied.size
+		if bucket := e.buckets[applied.keyHash]; bucket.extensionCount == 1 {
+			delete(e.buckets, applied.keyHash)
+		} else {
+			bucket.addedSize, bucket.extensionCount = bucket.addedSize-applied.size, bucket.extensionCount-1
+			e.buckets[applied.keyHash] = bucket
+		}
 	}
+	bucket := e.buckets[xxhash.Sum64(key)]
 	if bucket.lastNumber <= appliedCount {
 		bucket.maxSize = 0
 	}

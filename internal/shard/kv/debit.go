@@ -49,7 +49,11 @@ func (s *State) executeRequest(prepared *preparedRequest) Result {
 }
 
 func (s *State) computeRequestExpiry(retention time.Duration) raft.LogTime {
-	return computeExpiry(s.keys.now.value, retention, max(1, retention/cohortsPerRetention))
+	return computeRetentionEnd(s.keys.now.value, retention)
+}
+
+func computeRetentionEnd(start raft.LogTime, retention time.Duration) raft.LogTime {
+	return computeExpiry(start, retention, max(1, retention/cohortsPerRetention))
 }
 
 // answerFromPayment answers a debit or a credit whose request ID is in s.current.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -99,7 +101,30 @@ func (s *State) executeEffects(command *Command) Result {
 			s.putKey(&lookup, key, effect.record.replaceExpiry(effect.record.expiry))
 		} else if lookup.isLive {
 			s.deleteKey(&lookup)
+		} else if s.version >= raft.FeatureVersionCorrections {
+			s.changes.recordChange(key) // The key has existed in between.
 		}
 	}
 	return Result{Kind: ResultOK}
+}
+
+// ListEffects yields a command of the same effect for each key that an OpEffects changes. Its TTL counts from now.
+func (c *Command) ListEffects(now raft.LogTime) iter.Seq[*Command] {
+	return func(yield func(*Command) bool) {
+		for index := range min(len(c.Keys), len(c.Values)) {
+			effect, _ := decodeKeyEffect(c.Keys[index], c.Values[index])
+			write := Command{Op: OpDel, Keys: c.Keys[index : index+1]}
+			if record := &effect.record; effect.action == actionPut && !record.isExpired(now) {
+				if write.Op, write.Values = OpSet, [][]byte{record.value}; record.expiry != noExpiry {
+					write.TTL = time.Duration(record.expiry - now)
+				}
+				if lookup := (keyLookup{record: *record, isStored: true, isLive: true}); lookup.getType() == TypeHash {
+					write.Op = OpHashSet
+				}
+			}
+			if effect.action != actionKeep && !yield(&write) {
+				return
+			}
+		}
+	}
 }

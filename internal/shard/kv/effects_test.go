@@ -145,3 +145,39 @@ func TestCopyEstimateFollowsUnappliedExtensions(t *testing.T) {
 	estimator.AddCommand(AppendCommand(nil, &Command{Op: OpRename, Keys: [][]byte{sampleKeys[0], []byte("l")}}), 1)
 	require.Equal(t, offset+1, estimator.EstimateCopySize(AppendCommand(nil, &Command{Op: OpGetDel, Keys: [][]byte{[]byte("l")}}), state, 2))
 }
+
+func TestWatchFailsIfEffectsLeaveAWrittenKeyMissing(t *testing.T) {
+	for name, commands := range map[string][]*Command{
+		"deleted": {newSet("k", "1", 0), newDel("k")},
+		"expired": {newSet("k", "1", time.Millisecond)},
+	} {
+		for _, version := range []raft.FeatureVersion{raft.FeatureVersionTransactions, raft.FeatureVersionCorrections} {
+			state, workspace, copies := newTestState(t, 1), NewWorkspace(), KeyCopies{Keys: [][]byte{[]byte("k"), []byte("read")}}
+			state.TrackChanges(raft.Position{Term: 1, Index: 1}, version)
+			written, read := watchKeys(state, "k"), watchKeys(state, "read")
+			require.NoError(t, NewPrediction(state, 0).CopyKeys(&copies, 0))
+			workspace.LoadKeys(&copies)
+			for _, command := range commands {
+				workspace.ExecuteCommand(command)
+			}
+			effects, _ := workspace.BuildEffects()
+			state.AdvanceTime(raft.LogTime(time.Second))
+			require.Equal(t, ResultOK, applyCommand(t, state, &effects).Kind)
+			require.True(t, state.CheckWatches(read), name)
+			// A log of an earlier version must give its former state.
+			require.Equal(t, version < raft.FeatureVersionCorrections, state.CheckWatches(written), "%s at version %d", name, version)
+		}
+	}
+}
+
+func TestCopyEstimateIgnoresUnappliedWritesOfOtherKeys(t *testing.T) {
+	const pendingCount = 2000
+	state, estimator := newTestState(t, 1), CopyEstimator{}
+	for index := range pendingCount {
+		estimator.AddCommand(AppendCommand(nil, newSet(formatKey(index), string(make([]byte, minTrackedSize)), 0)), index)
+	}
+	command := AppendCommand(nil, &Command{Op: OpGetDel, Keys: sampleKeys})
+	require.Zero(t, estimator.EstimateCopySize(command, state, pendingCount))
+	require.Zero(t, estimator.EstimateCopySize(command, state, 0))
+	require.Empty(t, estimator.buckets)
+}

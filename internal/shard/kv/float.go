@@ -47,8 +47,11 @@ func addFloats(stored []byte, isStored bool, increment []byte) Result {
 		return Result{Kind: ResultNotFinite}
 	}
 	sum := new(big.Float).SetPrec(floatPrecision).Add(left, right)
-	if approximation, _ := sum.Float64(); math.IsInf(approximation, 0) {
+	switch approximation, _ := sum.Float64(); {
+	case math.IsInf(approximation, 0):
 		return Result{Kind: ResultNotFinite}
+	case math.Abs(approximation) < math.Pow10(-floatDecimals-1):
+		sum.SetInt64(0) // It is rounded to 0 anyway, after 100 µs for all of its digits.
 	}
 	text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', floatDecimals), "0"), []byte("."))
 	if string(text) == "-0" {

@@ -56,14 +56,14 @@ func (s *State) GetNextHoldDeadline() (raft.LogTime, bool) {
 
 // VisitDueHolds makes one step of a pass over the holds, in some microseconds, and returns false if that was the last. It
 // calls visit for the holds whose deadline is at most now. visit must not keep its arguments or use the holds of s.
-func (s *State) VisitDueHolds(now raft.LogTime, visit func(key, holdID []byte)) (hasMore bool) {
+func (s *State) VisitDueHolds(now raft.LogTime, visit func(key, holdID []byte, deadline raft.LogTime)) (hasMore bool) {
 	t := &s.holds
 	return t.visitDueRecords(now, func(node *keyRecord) {
 		owner, isValid := getOwner(node.key)
 		isValid = isValid && (s.servesKey(owner) || defect.Move == defect.HoldExpiryIgnoresOwnership)
 		for _, entry := range t.readEntries(node) {
 			if isValid && entry.deadline <= now {
-				visit(owner, entry.id.unpackID(&t.uuidText))
+				visit(owner, entry.id.unpackID(&t.uuidText), entry.deadline)
 			}
 		}
 	})

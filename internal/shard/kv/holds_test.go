@@ -19,7 +19,7 @@ import (
 func expireDueHolds(t testingT, state *State) {
 	for hasMore := true; hasMore; {
 		var commands []*Command
-		hasMore = state.VisitDueHolds(state.GetTime(), func(key, holdID []byte) {
+		hasMore = state.VisitDueHolds(state.GetTime(), func(key, holdID []byte, _ raft.LogTime) {
 			commands = append(commands, &Command{Op: OpExpireHold, Keys: [][]byte{slices.Clone(key)}, TargetID: slices.Clone(holdID), Retention: time.Hour})
 		})
 		for _, command := range commands {

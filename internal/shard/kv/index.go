@@ -295,6 +295,12 @@ func (x *hashIndex) getMemoryUsage() int64 {
 	return int64(len(x.entryCounts)) * int64(x.segmentSize.value) * entrySize
 }
 
+// computeSpareSize returns the memory beyond what growth to entryCount entries would have taken. Only removals leave any.
+func (x *hashIndex) computeSpareSize(entryCount int) int64 {
+	const maxSizePerEntry = 20
+	return max(x.getMemoryUsage()-int64(entryCount)*maxSizePerEntry, 0)
+}
+
 func (x *hashIndex) freeMemory() {
 	x.memory.freeMemory()
 	x.deferred.freeMemory()

@@ -64,7 +64,10 @@ func (s *State) putHold(hold *storedPayment) { s.changePayment(EffectPutHold, ho
 func (s *State) putPayment(stored *storedPayment, retention time.Duration) {
 	kind := EffectPutPayment
 	if stored.isOpenHold {
-		kind, stored.isOpenHold, stored.expiry = EffectEndHold, false, noExpiry
+		deadline := stored.expiry
+		if kind, stored.isOpenHold, stored.expiry = EffectEndHold, false, noExpiry; len(stored.payload) > 0 {
+			stored.expiry = computeRetentionEnd(deadline, retention)
+		}
 	}
 	stored.expiry = max(stored.expiry, s.computeRequestExpiry(retention))
 	s.changePayment(kind, stored)

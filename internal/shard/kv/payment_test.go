@@ -216,3 +216,30 @@ func FuzzPayments(f *testing.F) {
 		require.NoError(t, state.CheckIntegrity())
 	})
 }
+
+func TestRaiseIsRememberedUntilTheDeadlineOfItsHold(t *testing.T) {
+	for _, version := range []raft.FeatureVersion{raft.FeatureVersionPayments, raft.FeatureVersionCorrections} {
+		state := newTestState(t, 1)
+		state.TrackChanges(raft.Position{Term: 1, Index: 1}, version)
+		var holds, raises []*Command
+		for account := range 2 {
+			hold, raise := newHold(account, "hotel"), newHold(account, "night")
+			raise.TargetID, raise.TTL = hold.RequestID, 0
+			applyCommand(t, state, hold)
+			applyCommand(t, state, raise)
+			holds, raises = append(holds, hold), append(raises, raise)
+		}
+		applyCommand(t, state, newSettlement(OpCapture, holds[1]))
+		state.AdvanceTime(raft.LogTime(holdDuration - time.Second))
+		if version < raft.FeatureVersionCorrections {
+			require.Equal(t, 1, state.CountRequestIDs(), "a log of an earlier version must give its former state")
+			continue
+		}
+		require.Equal(t, raises[0].Amount, applyCommand(t, state, newSettlement(OpVoid, raises[0])).Payment.Released)
+		// No new hold can take the ID that a remembered raise names.
+		require.Equal(t, StatusCaptured, getStatus(state, holds[1]))
+		applyCommand(t, state, newSettlement(OpVoid, holds[0]))
+		state.AdvanceTime(raft.LogTime(holdDuration + 2*time.Hour))
+		require.Zero(t, state.CountRequestIDs())
+	}
+}

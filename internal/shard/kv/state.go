@@ -35,6 +35,8 @@ type State struct {
 	changes  changeLog
 	feed     feed
 	scripts  scriptStore
+	// version is the feature version of the entry that is being applied.
+	version raft.FeatureVersion
 	// slots is nil until the shard takes part in a move.
 	slots *slotTable
 	// conflictCount is the number of times that OpEffects has returned Conflict.
@@ -170,9 +172,14 @@ func (s *State) GetMemoryUsage() int64 {
 }
 
 // GetDataSize is GetMemoryUsage without the checksums. Limits on a shard's size apply to it, so that data
-// which fitted a limit in a release without checksums still fits. It includes the reservation of an import.
+// which fitted a limit in a release without checksums still fits. It includes the reservation of an import, and omits
+// the spare part of an index, which never shrinks and would keep a shard full after a peak.
 func (s *State) GetDataSize() int64 {
-	return s.GetMemoryUsage() + s.slots.getReservedSize() - s.keys.checksumUsage - s.holds.checksumUsage - s.payments.checksumUsage - s.requests.checksumUsage
+	size := s.GetMemoryUsage() + s.slots.getReservedSize() - s.requests.checksumUsage - s.requests.index.computeSpareSize(s.requests.live.count)
+	for _, table := range s.listTables() {
+		size -= table.checksumUsage + table.index.computeSpareSize(table.cells.cellCount)
+	}
+	return size
 }
 
 // GetNextExpiry returns a lower bound of the next key expiry that is later than the current log

@@ -71,6 +71,14 @@ func (t *Transaction) decodeSteps() iter.Seq[*Command] {
 	}
 }
 
+// ListSteps yields the steps of a decoded transaction in one reused Command, and any other command itself.
+func (c *Command) ListSteps() iter.Seq[*Command] {
+	if c.Op == OpTransaction {
+		return c.Transaction.decodeSteps()
+	}
+	return func(yield func(*Command) bool) { yield(c) }
+}
+
 // TransactionObserver sees the state between the steps of a transaction. It must not change that state.
 type TransactionObserver interface {
 	// BeginSteps runs before the first step, if the watches hold.

@@ -4,7 +4,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
@@ -38,6 +40,14 @@ type holdExpirer struct {
 	inFlightSizes fifo.Queue[int]
 	inFlightSize  int
 	encoded       []byte
+	// getReservationAge is nil before ObserveReservations.
+	getReservationAge func(keySlot int) time.Duration
+}
+
+// ObserveReservations postpones the expiry of each hold that has become due within getAge of its slot. Otherwise a steady
+// sequence of expiries would invalidate every run of a script.
+func (r *Replica) ObserveReservations(getAge func(keySlot int) time.Duration) {
+	r.expirer.getReservationAge = getAge
 }
 
 func (*holdExpirer) PrepareApply() {}
@@ -91,7 +101,10 @@ func (r *Replica) proposeExpiries(now clock.Reading) (expiryCount int, hasMore b
 		retention = r.options.GetRetention()
 	}
 	var err error
-	propose := func(key, holdID []byte) {
+	propose := func(key, holdID []byte, deadline raft.LogTime) {
+		if expirer.getReservationAge != nil && time.Duration(logTime-deadline) < expirer.getReservationAge(slot.ComputeSlot(key)) {
+			return
+		}
 		command := kv.Command{Op: kv.OpExpireHold, Keys: [][]byte{key}, TargetID: holdID, Retention: retention}
 		expirer.encoded = kv.AppendCommand(expirer.encoded[:0], &command)
 		if err = r.ProposePipelinedCommand(expirer.encoded, expirer.inFlightSize, expirer); err == nil {

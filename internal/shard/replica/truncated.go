@@ -40,7 +40,8 @@ func (r *Replica) canDiscardEntry(entry raft.Entry) bool {
 	return entry.Type != raft.EntryCommands || !r.options.Store.MayHaveLostCommit(&entry) || defect.TruncationUnsaved
 }
 
-// formatCommands returns one line for each command of entries. Its encoding holds the fields that the line omits.
+// formatCommands returns one line for each command of entries, and after it one for each step of a transaction and each key
+// that a script has changed.
 func formatCommands(entries []raft.Entry) (text []byte) {
 	for _, entry := range entries {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
@@ -48,14 +49,51 @@ func formatCommands(entries []raft.Entry) (text []byte) {
 			if kv.IsAnnotation(encoded) {
 				continue
 			}
-			text = fmt.Appendf(text, "index=%d term=%d", entry.Index, entry.Term)
+			position := fmt.Sprintf("index=%d term=%d", entry.Index, entry.Term)
 			var command kv.Command
-			if kv.DecodeCommand(encoded, &command) == nil {
-				text = fmt.Appendf(text, " operation=%v keys=%q values=%q amount=%d request_id=%q",
-					strings.ToUpper(command.Op.GetName()), command.Keys, command.Values, command.Amount, command.RequestID)
+			if kv.DecodeCommand(encoded, &command) != nil {
+				text = fmt.Appendf(text, "%s encoding=%q\n", position, encoded)
+				continue
 			}
-			text = fmt.Appendf(text, " encoding=%q\n", encoded)
+			text = fmt.Appendf(appendFields(append(text, position...), &command), " encoding=%q\n", encoded)
+			if command.Op == kv.OpTransaction || command.Op == kv.OpEffects {
+				text = appendSteps(text, position, &command, entry.Time)
+			}
 		}
+	}
+	return text
+}
+
+func appendSteps(text []byte, position string, command *kv.Command, now raft.LogTime) []byte {
+	stepCount := 0
+	for step := range command.ListSteps() {
+		writes := step.ListSteps()
+		if step.Op == kv.OpEffects {
+			writes = step.ListEffects(now)
+		}
+		for write := range writes {
+			stepCount++
+			text = append(appendFields(fmt.Appendf(text, "%s step=%d", position, stepCount), write), '\n')
+		}
+	}
+	return text
+}
+
+// appendFields omits the options that command does not use.
+func appendFields(text []byte, command *kv.Command) []byte {
+	text = fmt.Appendf(text, " operation=%v keys=%q values=%q amount=%d request_id=%q",
+		strings.ToUpper(command.Op.GetName()), command.Keys, command.Values, command.Amount, command.RequestID)
+	if len(command.TargetID) > 0 {
+		text = fmt.Appendf(text, " target_id=%q", command.TargetID)
+	}
+	if command.TTL != 0 {
+		text = fmt.Appendf(text, " ttl=%v", command.TTL)
+	}
+	if options := command.ListOptions(); len(options) > 0 {
+		text = fmt.Appendf(text, " options=%q", options)
+	}
+	if command.Transaction != nil && len(command.Transaction.Watches) > 0 {
+		text = fmt.Appendf(text, " watch_count=%d", len(command.Transaction.Watches))
 	}
 	return text
 }

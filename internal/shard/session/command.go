@@ -20,7 +20,17 @@ type Command struct {
 	IgnoresSlotTable bool
 	// Cost is what a read takes of a connection's quota, apart from its bytes.
 	Cost int
+	// EstimateExtraCost, unless nil, bounds a Request.ExtraCost that can far exceed the size of the values.
+	EstimateExtraCost func(state *kv.State, arguments [][]byte) int
 	// AppendResult appends the reply to an applied write.
 	AppendResult           func(output []byte, version resp.Version, result *kv.Result) []byte
 	IsAllowedAtMemoryLimit bool
+}
+
+// estimateExtraCost returns 0 if c is nil.
+func (c *Command) estimateExtraCost(state *kv.State, arguments [][]byte) int {
+	if c == nil || c.EstimateExtraCost == nil {
+		return 0
+	}
+	return c.EstimateExtraCost(state, arguments)
 }

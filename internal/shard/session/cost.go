@@ -14,7 +14,7 @@ func (r *Request) getCost() int {
 
 // measureCost returns the cost of a queued read, judging by the present values.
 func (r *Request) measureCost(state *kv.State) int {
-	return r.getCost() + SumValueSizes(state, r.Arguments)
+	return r.getCost() + SumValueSizes(state, r.Arguments) + r.command.estimateExtraCost(state, r.Arguments)
 }
 
 // findReplySpace returns the size of the replies that applying write would add, and whether it may be proposed.

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -14,12 +15,13 @@ type EffectsProposer interface {
 	CopyKeys(copies *kv.KeyCopies) error
 	ProposeEffects(command []byte, copies *kv.KeyCopies, precedingSize int, waiter replica.WriteWaiter) error
 	CountCompletedBatches() uint64
+	ObserveReservations(getAge func(keySlot int) time.Duration)
 }
 
 // Program is a write whose reply and effects the leader computes before it proposes them, such as a script.
 // It may run several times, and only the last run counts.
 type Program interface {
-	// Prepare precedes each run, on the replica's goroutine. It reports whether a run on that goroutine is worth trying.
+	// Prepare precedes the copy of the keys for each run, on the replica's goroutine. It reports whether a run on that goroutine is worth trying.
 	Prepare(state *kv.State) (mayRunInline bool)
 	// Run executes the program. If isInline, it must end within about 100 µs.
 	Run(workspace *kv.Workspace, isInline bool) ProgramResult
@@ -51,12 +53,16 @@ type ProgramRequest struct {
 // maxInlineKeysSize is the size of the records beyond which a program runs in the background at once.
 const maxInlineKeysSize = 32 << 10
 
+// maxOvertakenCount results of a program may be invalidated. Its reservation excludes most causes after the first.
+const maxOvertakenCount = 8
+
 // conflictMessage is the reply if the effects of a program have found other records than the program, which takes a defect or corruption.
 const conflictMessage = "ERR the script was not executed, because one of its keys changed unexpectedly: send it again"
 
 var (
 	errBlocked        = errors.New("the write waits for a program, or the program for a write")
 	errProgramRefused = errors.New("the program has a reply and no effects")
+	errOvertaken      = fmt.Errorf("the keys of the script have changed during each of its %d runs", maxOvertakenCount)
 	errEffectsSize    = fmt.Errorf("%w: the keys that a script changes may hold at most %d bytes", resp.ErrLimit, kv.MaxValueSize)
 )
 
@@ -65,8 +71,10 @@ type programRun struct {
 	ProgramRequest
 	command Command
 	copies  kv.KeyCopies
-	// wasOvertaken is true once a write has invalidated a result.
-	wasOvertaken bool
+	// overtakenCount is the number of results that writes have invalidated.
+	overtakenCount int
+	// countedSize is the part of Request.retainedSize that the last run has left.
+	countedSize int
 	// While isInBackground, another goroutine owns the fields below it.
 	isInBackground, needsBackground bool
 
@@ -100,8 +108,9 @@ func (s *Session) RetainForLastRequest(size int) {
 // runProgram returns nil once the next write, a program, has effects to propose.
 func (s *Session) runProgram() error {
 	g, run := s.group, s.nextWrite.program
-	if !run.isInBackground && run.result.Reply == nil {
-		if err := s.startProgram(run); err != nil {
+	if !run.isInBackground {
+		err := s.startProgram(run)
+		if s.countProgramMemory(s.nextWrite); err != nil {
 			return err
 		}
 	}
@@ -116,13 +125,40 @@ func (s *Session) runProgram() error {
 	return nil
 }
 
+// countProgramMemory drops the copies of a program that has no result, and adds what remains to the size of the queue.
+func (s *Session) countProgramMemory(r *Request) {
+	run, size := r.program, 0
+	if !run.isInBackground {
+		if run.result.Reply == nil {
+			run.dropCopies()
+		}
+		size = run.copies.GetSize() + len(run.effects) + len(run.result.Reply)
+	}
+	r.retainedSize += size - run.countedSize
+	s.queue.size += size - run.countedSize
+	run.countedSize = size
+}
+
+func (r *programRun) dropCopies() { r.copies, r.effects = kv.KeyCopies{Keys: r.Keys}, nil }
+
+// startProgram does nothing if run has a result.
 func (s *Session) startProgram(run *programRun) error {
 	g := s.group
-	if run.needsBackground && g.programs.isWorkerBusy {
+	switch {
+	case run.result.Reply != nil:
+		return nil
+	case run.overtakenCount == maxOvertakenCount:
+		return errOvertaken
+	case run.needsBackground && g.programs.isWorkerBusy:
 		return s.blockNextWrite()
-	}
-	if s.connection.SuspendIfOverQuota() {
+	case s.connection.SuspendIfOverQuota():
 		return errNoReplySpace
+	}
+	state := g.Replica.GetState()
+	if !run.Program.Prepare(state) || SumValueSizes(state, run.Keys) > maxInlineKeysSize {
+		if run.needsBackground = true; g.programs.isWorkerBusy {
+			return s.blockNextWrite()
+		}
 	}
 	switch err := g.Replica.CopyKeys(&run.copies); {
 	case errors.Is(err, kv.ErrUnpredictable):
@@ -134,7 +170,7 @@ func (s *Session) startProgram(run *programRun) error {
 	case err != nil:
 		return err
 	}
-	if run.Program.Prepare(g.Replica.GetState()) && !run.needsBackground && run.copies.GetSize() <= maxInlineKeysSize {
+	if !run.needsBackground && run.copies.GetSize() <= maxInlineKeysSize {
 		run.computeResult(&g.programs.inlineWorkspace, true)
 	}
 	s.connection.SpendQuota(run.result.Cost + run.copies.GetSize())
@@ -150,7 +186,7 @@ func (s *Session) startInBackground(run *programRun) error {
 		return s.blockNextWrite()
 	}
 	// A program that has never finished may loop, so no write waits for it.
-	if !run.wasOvertaken {
+	if run.overtakenCount == 0 {
 		s.releaseSlot()
 	}
 	programs.isWorkerBusy, run.isInBackground, run.needsBackground = true, true, false
@@ -195,10 +231,15 @@ func (r *programRun) refuseProgram(err error) {
 // proposeEffects makes the program of r run again if its keys have changed.
 func (s *Session) proposeEffects(r *Request) error {
 	err := s.group.Replica.ProposeEffects(r.program.effects, &r.program.copies, s.proposedSize, r)
+	defer s.countProgramMemory(r)
+	if err == nil {
+		r.program.dropCopies()
+	}
 	if !errors.Is(err, kv.ErrStaleCopies) {
 		return err
 	}
-	r.program.result, r.program.wasOvertaken = ProgramResult{}, true
+	r.program.result = ProgramResult{}
+	r.program.overtakenCount++
 	s.reserveSlot()
 	s.group.requestWake()
 	return s.blockNextWrite()

@@ -2,13 +2,15 @@ package session
 
 import (
 	"maps"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // A program waits while another write of its keys is in flight, and runs again if one overtakes it. So that it cannot starve,
-// it then reserves its slot: the writes that arrive later wait for it. Reservations affect only the order, never a result.
+// it then reserves its slot: the writes that arrive later wait for it, and so do the holds that become due. A write whose
+// refusal depends on unapplied writes does the same. Reservations affect only the order, never a result.
 
 // programSchedule is the state that the programs of a Group share.
 type programSchedule struct {
@@ -39,10 +41,19 @@ func (s *Session) reserveSlot() {
 	programs, r := &s.group.programs, s.nextWrite
 	if programs.reservations == nil {
 		programs.reservations = map[int]reservation{}
+		s.group.Replica.ObserveReservations(s.group.getReservationAge)
 	}
 	if !programs.reservations[r.slot].isValid() {
 		programs.reservations[r.slot] = reservation{s, r.sequence, s.group.Host.Now()}
 	}
+}
+
+// getReservationAge returns 0 for a slot that is not reserved.
+func (g *Group) getReservationAge(keySlot int) time.Duration {
+	if reserved := g.programs.reservations[keySlot]; reserved.isValid() {
+		return g.Host.Now().Sub(reserved.startTime)
+	}
+	return 0
 }
 
 func (s *Session) releaseSlot() {

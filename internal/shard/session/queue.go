@@ -48,6 +48,8 @@ type Request struct {
 	copiesValue, returnsPrevious, hasSpentQuota bool
 	// weight and reservedSize are the shares of a proposed write in the session's proposedSize and reservedSize.
 	weight, reservedSize int
+	// WallTime, unless 0, is the Unix time in milliseconds that corresponds to the log time of the state.
+	WallTime int64
 	// ExtraCost is set by AppendRead for work beyond Command.Cost.
 	ExtraCost int
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.

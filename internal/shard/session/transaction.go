@@ -94,7 +94,7 @@ func (s *Session) QueueTransaction(t *Transaction, version resp.Version, keySlot
 }
 
 func (s *Session) queueReadOnlyTransaction(t *Transaction, keySlot int) {
-	t.command = Command{AppendRead: t.appendRead, ReadsOnlyValues: true}
+	t.command = Command{AppendRead: t.appendRead, ReadsOnlyValues: true, EstimateExtraCost: func(state *kv.State, _ [][]byte) int { return t.estimateExtraCost(state) }}
 	var arguments [][]byte
 	for _, watch := range t.logged.Watches {
 		arguments = append(arguments, watch.Key)
@@ -136,7 +136,34 @@ func (t *Transaction) measureReads(state *kv.State) (cost int) {
 	return cost + t.rereadSize
 }
 
-func (t *Transaction) appendRead(output []byte, state *kv.State, _ *Request) []byte {
+// checkTransactionCost returns the cost of the reads of the next write, r, if it may be proposed. copySize estimates its copies.
+func (s *Session) checkTransactionCost(r *Request, copySize int) (readCost int, err error) {
+	t, state := r.transaction, s.group.Replica.GetState()
+	if t.readArgumentCount*s.largestProposalSize >= MaxTransactionCost/16 {
+		return 0, errNoReplySpace // The writes in flight could change the cost of its reads considerably.
+	}
+	if s.proposedCount > 0 && t.estimateExtraCost(state) >= maxOrderedReadCost {
+		return 0, errNoReplySpace // Its reads could not wait for a quota.
+	}
+	switch readCost = t.measureReads(state); {
+	case copySize+readCost <= MaxTransactionCost:
+		return readCost, nil
+	case new(kv.CopyEstimator).EstimateCopySize(r.data, state, 0)+readCost > MaxTransactionCost:
+		return 0, errTransactionCost
+	}
+	// For the unapplied writes of its keys, the estimate is only an upper bound.
+	s.reserveSlot()
+	return 0, s.blockNextWrite()
+}
+
+func (t *Transaction) estimateExtraCost(state *kv.State) (cost int) {
+	for _, step := range t.steps {
+		cost += step.command.estimateExtraCost(state, step.arguments)
+	}
+	return cost
+}
+
+func (t *Transaction) appendRead(output []byte, state *kv.State, r *Request) []byte {
 	if t.measureReads(state) > MaxTransactionCost {
 		return resp.AppendError(output, "EXECABORT "+errTransactionCost.Error())
 	}
@@ -144,6 +171,9 @@ func (t *Transaction) appendRead(output []byte, state *kv.State, _ *Request) []b
 		return resp.AppendNullArray(output, t.version)
 	}
 	t.BeginSteps(state)
+	if r.ExtraCost = t.cost - t.command.Cost; t.cost > MaxTransactionCost {
+		t.reply = resp.AppendError(nil, "EXECABORT "+errTransactionCost.Error())
+	}
 	output, t.reply = append(output, t.reply...), nil
 	return output
 }

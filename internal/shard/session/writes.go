@@ -61,6 +61,8 @@ func (s *Session) runHeadWrite() bool {
 		s.failHead("ERR " + err.Error())
 	case errors.Is(err, errTransactionCost):
 		s.failHead("EXECABORT " + err.Error())
+	case errors.Is(err, errOvertaken):
+		s.refuseHead("TRYAGAIN " + err.Error())
 	case errors.Is(err, errHeldTooLong):
 		s.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, g.RequestTimeout))
 	default:
@@ -79,13 +81,6 @@ func (s *Session) proposePipelinedWrites(maxProposedSize int) {
 	}
 }
 
-func (g *Group) checkMemory(command []byte) error {
-	if err := g.Host.CheckMemory(command); err != nil {
-		return fmt.Errorf("%w %w", errOutOfMemory, err)
-	}
-	return nil
-}
-
 func (s *Session) proposeNextWrite() error {
 	g, r := s.group, s.nextWrite
 	if !g.mayWriteSlot(r) {
@@ -95,7 +90,7 @@ func (s *Session) proposeNextWrite() error {
 		return s.blockNextWrite()
 	}
 	if !r.command.IsAllowedAtMemoryLimit {
-		if err := g.checkMemory(r.data); err != nil {
+		if err := s.checkWriteMemory(r); err != nil {
 			return err
 		}
 	}
@@ -107,12 +102,11 @@ func (s *Session) proposeNextWrite() error {
 		copySize = g.Replica.EstimateCopySize(r.data)
 	}
 	if r.transaction != nil {
-		if r.transaction.readArgumentCount*s.largestProposalSize >= MaxTransactionCost/16 {
-			return errNoReplySpace // The writes in flight could change the cost of its reads considerably.
+		readCost, err := s.checkTransactionCost(r, copySize)
+		if err != nil {
+			return err
 		}
-		if copySize += r.transaction.measureReads(g.Replica.GetState()); copySize > MaxTransactionCost {
-			return errTransactionCost
-		}
+		copySize += readCost
 	}
 	if r.program != nil {
 		if err := s.runProgram(); err != nil {
@@ -145,7 +139,8 @@ func (s *Session) proposeNextWrite() error {
 // proposeRequest returns the size of the command.
 func (s *Session) proposeRequest(r *Request) (size int, err error) {
 	if r.program != nil {
-		return len(r.program.effects), s.proposeEffects(r)
+		size = len(r.program.effects)
+		return size, s.proposeEffects(r)
 	}
 	return len(r.data), s.group.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r)
 }
@@ -195,6 +190,9 @@ func (r *Request) CompleteWrite(result *kv.Result, err error) {
 		s.popAnswered()
 	case errors.Is(err, replica.ErrNotLeader):
 		r.state, s.proposalTerm, s.lastHoldTime = stateQueued, 0, s.group.Host.Now()
+		if r.program != nil {
+			r.program.result = ProgramResult{} // Its copies are gone, so it runs again.
+		}
 		if s.nextWrite == nil || r.sequence < s.nextWrite.sequence {
 			s.nextWrite = r
 		}
