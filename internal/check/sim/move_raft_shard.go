@@ -144,12 +144,8 @@ func (s *raftShard) sendRequests(requests []*slotRequest) {
 // recordMoveCommit passes a committed entry, which n has applied, to the checker of the moving slots. Another shard
 // may act on that entry at once, so no lease may still cover a slot that it has released.
 func (c *cluster) recordMoveCommit(n *node, entry *raft.Entry) {
-	version := raft.PreviousReleaseFeatureVersion
-	if n.process.replica.GetState().IsTrackingChanges() {
-		version = raft.FeatureVersionMoves
-	}
 	wasServing := c.moves.isServing
-	c.moves.applyEntry(entry, version, c.now)
+	c.moves.applyEntry(entry, n.process.replica.GetState().GetFeatureVersion(), c.now)
 	for _, other := range c.nodes {
 		if other.isServingInBounds() {
 			c.recordCoveredSlots(other)

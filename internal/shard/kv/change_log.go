@@ -52,6 +52,9 @@ func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
 	}
 }
 
+// GetFeatureVersion returns the last version that TrackChanges was given.
+func (s *State) GetFeatureVersion() raft.FeatureVersion { return s.version }
+
 // IsTrackingChanges reports whether AppendRevision returns revisions that can be valid.
 func (s *State) IsTrackingChanges() bool { return s.changes.isActive() }
 
