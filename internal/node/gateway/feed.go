@@ -4,15 +4,17 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// announceUser precedes each request that the node may attribute to a user. The users of a gateway are either all empty or all named.
+// announceUser precedes each request that the node may attribute to a user. A node would end the shared
+// connection at an invalid name, such as that of another gateway, which only reads.
 func (c *nodeConnection) announceUser(user string) {
-	if user != c.user && !c.isOutdated {
+	if user != c.user && !c.isOutdated && security.CheckUserName(user) == nil {
 		c.user = user
 		c.SendCommand(server.UserCommand, user)
 	}
