@@ -51,16 +51,9 @@ func listNodeDirectories(path string) (paths []string, err error) {
 			paths = append(paths, filepath.Join(path, entry.Name()))
 		}
 	}
-	cache := supervisor.Directory(path).GetDocumentCache()
-	if document, _ := cache.LoadDocument(); document != nil {
-		for _, node := range document.Group.Nodes {
-			if _, err := os.Stat(cache.GetNodeDirectory(document, node.ID)); err == nil {
-				paths = append(paths, cache.GetNodeDirectory(document, node.ID))
-			}
-		}
-	}
-	if paths == nil {
+	groupPaths, err := supervisor.Directory(path).GetDocumentCache().ListNodeDirectories()
+	if paths = append(paths, groupPaths...); paths == nil && err == nil {
 		return []string{path}, nil
 	}
-	return paths, nil
+	return paths, err
 }

@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -45,4 +46,15 @@ func TestStatusReportsReusedRecoveryID(t *testing.T) {
 	testcluster.WaitForOutput(t, process, "already applied")
 	waitUntilHealthy(t, adminClient)
 	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "status", "--config", clusterFile), "node 1 has ignored --recover=restore-1")
+}
+
+func TestMarkRestoredFindsTheGroupWithoutItsDocument(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
+	cache := cluster.Directory.GetDocumentCache()
+	require.NoError(t, cluster.Process.Stop())
+	document, err := cache.LoadDocument()
+	require.NoError(t, err)
+	expected := "marked " + cache.GetNodeDirectory(document, document.Group.Nodes[0].ID)
+	require.NoError(t, os.Truncate(string(cache), 1))
+	require.Contains(t, testcluster.RequireSuccess(t, "mark-restored", "--data-dir", string(cluster.Directory)), expected)
 }

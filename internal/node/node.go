@@ -118,8 +118,8 @@ type node struct {
 
 	// sharedReads is nil unless the gateway may answer reads for the node.
 	sharedReads *traffic.SharedReads
-	// sharedLog is nil without ServiceDirectory.
-	sharedLog *sharedlog.Client
+	// logClient is nil without ServiceDirectory. sharedLog equals it, or is nil if the node uses only its own log.
+	logClient, sharedLog *sharedlog.Client
 	// serviceAcceptors is filled by the steps before connectToService.
 	serviceAcceptors []servicelink.Acceptor
 
@@ -341,7 +341,10 @@ func (n *node) runLoop(ctx context.Context) error {
 	n.loop.SkipProcessWhile(func() bool { return (n.faults == nil || !n.faults.IsLagging()) && n.server.FinishIdleIteration() })
 	n.loop.ObserveIterations(n.observeIteration)
 	err := n.loop.Run(process)
-	return cmp.Or(n.fatalErr, err)
+	if err = cmp.Or(n.fatalErr, err); err != nil {
+		return err
+	}
+	return n.releaseSharedLogs()
 }
 
 // processIteration runs once in each iteration of the loop, after the reads and before the writes.
@@ -351,9 +354,9 @@ func (n *node) processIteration() time.Duration {
 			n.stopCoalescer(err)
 		}
 	}
-	if n.sharedLog != nil && n.replica.IsLoaded() {
-		n.sharedLog.ReportReleasedLogs()
-		n.replica.SetMachineBusy(n.sharedLog.IsMachineBusy())
+	if n.logClient != nil && n.replica.IsLoaded() {
+		n.logClient.UpdateLogUsers()
+		n.replica.SetMachineBusy(n.sharedLog != nil && n.sharedLog.IsMachineBusy())
 	}
 	sleep := min(n.replica.Process(), n.members.processChanges(), n.slotTracker.processChanges(), n.server.Process(), n.network.gossip.Process())
 	n.loop.MutePassiveConns(n.replica.GetBatchDelay())

@@ -76,7 +76,8 @@ func (s *stopper) advanceStop() {
 		s.node.replica.ResignLeadership()
 		s.deadline = now.Add(releaseDuration)
 	}
-	if !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now) && !s.node.needsSharedLog() {
+	isOver := !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now)
+	if isOver && (!s.node.needsSharedLog() || now.Sub(s.startTime) > maxStopTimeout-exitDuration) {
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)

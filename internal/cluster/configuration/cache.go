@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
@@ -30,6 +31,23 @@ func GetInheritedCache() CacheFile { return CacheFile(os.Getenv(CacheVariable)) 
 func (f CacheFile) GetNodeDirectory(document *Document, id raft.NodeID) string {
 	return filepath.Join(filepath.Dir(string(f)), fmt.Sprintf("%v-node-%d", document.GetGroupID(), id))
 }
+
+// ListNodeDirectories returns the results of GetNodeDirectory that exist, of any group. It does not read the file, which may be damaged.
+func (f CacheFile) ListNodeDirectories() (paths []string, err error) {
+	directory := filepath.Dir(string(f))
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if nodeDirectoryPattern.MatchString(entry.Name()) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+var nodeDirectoryPattern = regexp.MustCompile(`^[0-9a-f]+-node-\d+$`)
 
 // LoadDocument returns nil if there is no file.
 func (f CacheFile) LoadDocument() (*Document, error) {

@@ -2,6 +2,7 @@ package sharedlog
 
 import (
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -71,7 +72,7 @@ func (s *Server) startLog() {
 	s.isCreating = true
 	log := &activeLog{members: map[int]member{}}
 	fileSize := min(max(int64(s.links.CountMachineNodes())*fileSizePerNode, storage.DefaultSharedFileSize), maxFileSize)
-	s.executor.Run(func() error { return log.createFiles(s.options.Directory, fileSize) }, func(err error) {
+	s.executor.Run(func() error { return log.createFiles(s.options.Directory, fileSize, s.logger) }, func(err error) {
 		if s.isCreating = false; err != nil {
 			s.handleFailure(err)
 			return
@@ -86,11 +87,12 @@ func (s *Server) startLog() {
 	})
 }
 
-func (l *activeLog) createFiles(directory string, fileSize int64) (err error) {
+func (l *activeLog) createFiles(directory string, fileSize int64, logger *slog.Logger) (err error) {
 	if err := l.alarm.openAlarm(); err != nil {
 		return err
 	}
 	l.earlierLogs = listLogs(directory)
+	removeOldOrphans(l.earlierLogs, logger)
 	for _, path := range l.earlierLogs {
 		removeUnusedLog(path)
 	}

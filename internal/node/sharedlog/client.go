@@ -3,6 +3,7 @@ package sharedlog
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
@@ -17,14 +18,20 @@ import (
 type Client struct {
 	// IsStopping keeps the node on its own log.
 	IsStopping bool
+	// UsesOwnLog makes the client only release logs. Set it before StartClient.
+	UsesOwnLog bool
 	// Reporter needs an acceptor of its own. Unlike the rest, it is safe on any goroutine.
 	Reporter machinelink.Reporter
 
 	loop          *eventloop.Loop
 	store         *storage.Store
 	dataDirectory string
-	ownSignal     *os.File
-	segment       *shm.Segment
+	// logDirectory contains the logs.
+	logDirectory string
+	// lastUserJob, unless nil, is closed at the end of the last runUserJob.
+	lastUserJob chan struct{}
+	ownSignal   *os.File
+	segment     *shm.Segment
 	// alarm is that of the last service, or 0.
 	alarm signal
 	// attached is nil while no service has offered a log.
@@ -36,12 +43,15 @@ type attachment struct {
 	conn          *servicelink.Conn
 	serviceSignal signal
 	log           storage.SharedLogReference
-	isReported    bool
+	// relativeLog has the path from the data directory.
+	relativeLog storage.SharedLogReference
+	// isAddingUser is set first, and hasUser once the log is durably kept for the data directory.
+	isAddingUser, hasUser, isReported bool
 }
 
-// StartClient follows storage.Open with c as the Service.
-func (c *Client) StartClient(loop *eventloop.Loop, store *storage.Store, dataDirectory string) (err error) {
-	c.loop, c.store = loop, store
+// StartClient follows storage.Open with c as the Service unless UsesOwnLog is set.
+func (c *Client) StartClient(loop *eventloop.Loop, store *storage.Store, dataDirectory, logDirectory string) (err error) {
+	c.loop, c.store, c.logDirectory = loop, store, logDirectory
 	if c.dataDirectory, err = filepath.Abs(dataDirectory); err != nil {
 		return err
 	}
@@ -73,21 +83,58 @@ func (c *Client) AllowsGrants() bool { return !c.IsStopping }
 // IsMachineBusy returns the argument of Replica.SetMachineBusy.
 func (c *Client) IsMachineBusy() bool { return c.isMachineBusy.Load() }
 
-// ReportReleasedLogs lets the service delete earlier logs. It runs in each iteration once the replica has loaded.
-func (c *Client) ReportReleasedLogs() {
-	if a := c.attached; a != nil && !a.isReported && !c.store.NamesDetachedLog() {
+// UpdateLogUsers keeps the offered log for the data directory, and lets earlier logs be deleted. It runs in each
+// iteration once the replica has loaded, because the load can change the directory's ID.
+func (c *Client) UpdateLogUsers() {
+	switch a := c.attached; {
+	case a == nil || a.isReported:
+	case !c.UsesOwnLog && !a.isAddingUser:
+		a.isAddingUser = true
+		c.runUserJob(func(user string) error { return addUser(a.log.Path, user) }, func() {
+			if a.hasUser = true; c.attached == a {
+				c.store.AttachService(a.relativeLog)
+			}
+		})
+	case (c.UsesOwnLog || a.hasUser) && !c.store.NamesDetachedLog():
 		a.isReported = true
-		// A failure ends the connection, and the next one repeats the report.
-		_ = a.conn.SendMessage(servicelink.Message{Kind: kindOnlyLog, Payload: encodeReference(a.log)})
+		c.runUserJob(func(user string) error {
+			removeUser(slices.DeleteFunc(listLogs(c.logDirectory), func(path string) bool { return filepath.Base(path) == filepath.Base(a.log.Path) }), user)
+			// A failure ends the connection, and the next one repeats the report.
+			return a.conn.SendMessage(servicelink.Message{Kind: kindOnlyLog, Payload: encodeReference(a.log)})
+		}, func() {})
 	}
 }
 
-func (c *Client) replaceAttachment(next *attachment, log storage.SharedLogReference) {
+// runUserJob runs work off the loop, after the previous job, so that no removal overtakes the addition to a later log.
+// After a failed addition the node uses its own log.
+func (c *Client) runUserJob(work func(user string) error, onSuccess func()) {
+	user, previous, done := formatDirectoryUser(c.store.GetDirectoryID()), c.lastUserJob, make(chan struct{})
+	c.lastUserJob = done
+	go func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		if work(user) == nil {
+			c.loop.Post(onSuccess)
+		}
+	}()
+}
+
+// ReleaseLogs follows the end of the loop, if the data directory names no log.
+func (c *Client) ReleaseLogs() {
+	if c.lastUserJob != nil {
+		<-c.lastUserJob
+	}
+	removeUser(listLogs(c.logDirectory), formatDirectoryUser(c.store.GetDirectoryID()))
+}
+
+func (c *Client) replaceAttachment(next *attachment) {
 	if c.attached != nil {
 		c.attached.serviceSignal.closeSignal()
 	}
 	c.attached = next
-	c.store.AttachService(log)
+	c.store.AttachService(storage.SharedLogReference{})
 }
 
 // Close follows the end of the loop.
@@ -95,7 +142,7 @@ func (c *Client) Close() error {
 	if c.closeSegment(); c.alarm != 0 {
 		c.alarm.closeSignal()
 	}
-	c.replaceAttachment(nil, storage.SharedLogReference{})
+	c.replaceAttachment(nil)
 	return c.ownSignal.Close()
 }
 
@@ -113,7 +160,7 @@ func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
 	if message.Kind == kindBusy || message.Kind == kindNotBusy {
 		h.client.isMachineBusy.Store(message.Kind == kindBusy)
 	}
-	if message.Kind == kindAlarm {
+	if message.Kind == kindAlarm && !h.client.UsesOwnLog {
 		return h.receiveAlarm(message)
 	}
 	if message.Kind != kindLog {
@@ -123,12 +170,12 @@ func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
 	if next.log, err = decodeReference(message.Payload); err != nil {
 		return err
 	}
-	relative := next.log
-	if relative.Path, err = filepath.Rel(h.client.dataDirectory, next.log.Path); err != nil {
+	next.relativeLog = next.log
+	if next.relativeLog.Path, err = filepath.Rel(h.client.dataDirectory, next.log.Path); err != nil {
 		return err
 	}
 	if next.serviceSignal, err = receiveSignal(message, 1); err == nil {
-		h.client.loop.Post(func() { h.client.replaceAttachment(next, relative) })
+		h.client.loop.Post(func() { h.client.replaceAttachment(next) })
 	}
 	return err
 }
@@ -147,5 +194,5 @@ func (h serviceHandler) receiveAlarm(message servicelink.Message) error {
 
 func (h serviceHandler) HandleClose() {
 	h.client.isMachineBusy.Store(false)
-	h.client.loop.Post(func() { h.client.replaceAttachment(nil, storage.SharedLogReference{}) })
+	h.client.loop.Post(func() { h.client.replaceAttachment(nil) })
 }

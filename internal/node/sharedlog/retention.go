@@ -2,10 +2,13 @@ package sharedlog
 
 import (
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,31 +17,65 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// The directory of a log has an empty file for each node that may name it. The log is deleted once it has no such file
+// The directory of a log has an empty file for each user that may name it. The log is deleted once it has no such file
 // and no writer. A failed deletion only costs space, and the creation of the next log repeats it.
-const userPrefix = "node-"
+//
+// The service adds a user for each node. A node adds one for its data directory, which another directory of that node does not remove.
+const (
+	userPrefix = "node-"
+	// directoryUserPrefix extends userPrefix, so that a service of 0.4.0 keeps the log too.
+	directoryUserPrefix = userPrefix + "directory-"
+	// maxOrphanCount bounds the logs that only the directories of no running node name. Those were set aside or deleted.
+	maxOrphanCount = 4
+)
 
-func getUserPath(logPath string, node raft.NodeID) string {
-	return filepath.Join(logPath, fmt.Sprint(userPrefix, node))
-}
+func formatNodeUser(node raft.NodeID) string { return fmt.Sprint(userPrefix, node) }
 
-func addUser(logPath string, node raft.NodeID) error {
-	if err := os.WriteFile(getUserPath(logPath, node), nil, 0o600); err != nil {
+func formatDirectoryUser(id storage.DirectoryID) string { return directoryUserPrefix + id.String() }
+
+func addUser(logPath, user string) error {
+	if err := os.WriteFile(filepath.Join(logPath, user), nil, 0o600); err != nil {
 		return err
 	}
 	return vfs.SyncDirectory(logPath)
 }
 
-func removeUser(logPaths []string, node raft.NodeID) {
+func removeUser(logPaths []string, user string) {
 	for _, path := range logPaths {
-		if os.Remove(getUserPath(path, node)) == nil {
+		if os.Remove(filepath.Join(path, user)) == nil {
 			removeUnusedLog(path)
 		}
 	}
 }
 
-// ForgetNode lets the logs in directory be deleted although node, which has been removed from its shard, may name them.
-func ForgetNode(directory string, node raft.NodeID) { removeUser(listLogs(directory), node) }
+// ForgetNode removes the user of node, which has been removed from its shard, from the logs in directory.
+func ForgetNode(directory string, node raft.NodeID) {
+	removeUser(listLogs(directory), formatNodeUser(node))
+}
+
+// removeOldOrphans removes the users of all but the newest maxOrphanCount of those logPaths that have only users of directories.
+func removeOldOrphans(logPaths []string, logger *slog.Logger) {
+	type orphan struct {
+		path       string
+		users      []string
+		modifyTime time.Time
+	}
+	var orphans []orphan
+	for _, path := range logPaths {
+		users, _ := fs.Glob(os.DirFS(path), userPrefix+"*") // The pattern is valid.
+		hasNode := slices.ContainsFunc(users, func(user string) bool { return !strings.HasPrefix(user, directoryUserPrefix) })
+		if info, err := os.Stat(path); err == nil && len(users) > 0 && !hasNode {
+			orphans = append(orphans, orphan{path, users, info.ModTime()})
+		}
+	}
+	slices.SortFunc(orphans, func(a, b orphan) int { return b.modifyTime.Compare(a.modifyTime) })
+	for _, old := range orphans[min(len(orphans), maxOrphanCount):] {
+		logger.Warn("deleting the shared log of data directories that were replaced after a crash", "path", old.path)
+		for _, user := range old.users {
+			removeUser([]string{old.path}, user)
+		}
+	}
+}
 
 func listLogs(directory string) (paths []string) {
 	entries, _ := os.ReadDir(directory)

@@ -45,8 +45,9 @@ func (b *Backup) RestoreShards(ctx context.Context, options RestoreOptions, shar
 	if !isFullRestore && !b.continuesFullRestore(ctx, options.Client, shards) {
 		options.Settings, options.ConfigureCluster = nil, nil
 	}
-	cluster, err := options.Client.GetCluster(), error(nil)
+	cluster := options.Client.GetCluster()
 	if len(options.Settings) > 0 {
+		var err error
 		if cluster, err = cluster.WithSettings(options.Settings); err != nil {
 			return fmt.Errorf("the backup's settings do not suit this cluster; nothing was modified: %w", err)
 		}

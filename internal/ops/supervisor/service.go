@@ -10,6 +10,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // ServiceVariable, in the environment of a supervisor, turns parts of the machine service off (servicelink.DefaultMode).
@@ -41,6 +43,26 @@ func (d Directory) releaseSharedLogs(id raft.NodeID) {
 	for _, machine := range machines {
 		sharedlog.ForgetNode(d.GetServiceDirectory(machine.Name()), id)
 	}
+}
+
+// checkDirectoriesAreComplete follows the exit of all nodes. A node that was killed, was down or was still loading may need a shared log.
+func (s *supervisor) checkDirectoriesAreComplete() error {
+	cluster := s.cluster.Load()
+	var ids []raft.NodeID
+	for _, node := range s.selectNodes(cluster) {
+		// A directory that is missing or damaged recovers from its peers in any case.
+		path := s.Directory.GetNodeDirectory(node.ID)
+		if _, err := os.Stat(path); err != nil {
+			continue
+		}
+		if needsLog, _ := storage.NeedsSharedLog(vfs.OS, path, storage.Identity{ClusterID: cluster.ID, Shard: node.Shard, Node: node.ID}); needsLog {
+			ids = append(ids, node.ID)
+		}
+	}
+	if len(ids) > 0 {
+		return fmt.Errorf("the stop was not clean: the last writes of the nodes %v are only in %s; keep it with their directories", ids, s.Directory.GetServiceDirectory(""))
+	}
+	return nil
 }
 
 // formatServiceVariable returns the element of the environment that the gateway and the nodes of a machine share.

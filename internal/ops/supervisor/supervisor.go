@@ -194,5 +194,5 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
-	return nil
+	return s.checkDirectoriesAreComplete()
 }

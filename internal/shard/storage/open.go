@@ -118,7 +118,7 @@ func (s *Store) inspectDirectory() error {
 		}
 	}
 	repairCause := s.manifest.Load().repairCause
-	s.openState = newest.state
+	s.openState, s.namedGrantAtOpen = newest.state, newest.grant.id != 0
 	s.openState.IsRecovering = newest.state.IsRecovering || repairCause != ""
 	s.setRecoveryCause(cmp.Or(repairCause, newest.recoveryCause))
 	return s.lockBootRecord()

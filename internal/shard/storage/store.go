@@ -122,10 +122,11 @@ type Options struct {
 
 // Store is an open data directory. After Open, call LoadContents once, and then AppendWrite.
 type Store struct {
-	options   Options
-	directory vfs.Directory
-	openState raft.HardState
-	snapshots snapshotCatalog
+	options          Options
+	directory        vfs.Directory
+	openState        raft.HardState
+	namedGrantAtOpen bool
+	snapshots        snapshotCatalog
 
 	// bootRecord is that of the current DirectoryID.
 	bootRecord bootRecord
