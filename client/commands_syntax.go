@@ -1,6 +1,7 @@
 package client
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -14,7 +15,12 @@ type commandSyntax struct {
 	keyIndex int
 	// requestIDIndex is set for routing.DeduplicatedWrite. In a malformed command it may exceed the last index.
 	requestIDIndex int
+	// isWritingScript is true if the command can write, and then return any error.
+	isWritingScript bool
 }
+
+// scriptRefusalPattern matches the errors that no script can return, and those that a script has raised, which undoes its writes.
+var scriptRefusalPattern = regexp.MustCompile(`^(NOSCRIPT|TRYAGAIN|CLUSTERDOWN|MOVED) | script: [0-9a-f]{40}$`)
 
 // describeCommand accepts at least two arguments. It leaves their validation to the server.
 func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
@@ -41,7 +47,7 @@ func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 		return commandSyntax{class: routing.PlainWrite, keyIndex: 1}, nil
 	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
 		if len(arguments) > 3 {
-			return commandSyntax{class: routing.PlainWrite, keyIndex: 3}, nil
+			return commandSyntax{class: routing.PlainWrite, keyIndex: 3, isWritingScript: !strings.HasSuffix(string(arguments[0]), "_RO")}, nil
 		}
 	}
 	return commandSyntax{}, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))

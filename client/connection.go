@@ -163,7 +163,8 @@ func newCompletion(routed routedRequest, reply *Reply) completion {
 		// One of decidedErrors holds for every attempt. Any other error
 		// may have been raised before the log, and then says nothing about an earlier attempt.
 		cause := &ServerError{Message: string(reply.Bytes)}
-		result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil
+		result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil ||
+			result.request.isWritingScript && !scriptRefusalPattern.MatchString(cause.Message)
 		result.reply, result.err = Reply{}, result.request.describeFailure(cause)
 	}
 	return result

@@ -43,14 +43,15 @@ const maxPooledSize = 4 << 10
 
 // request is one command in progress. From shard.submit until isFinished is set, the mutex of getShard guards it.
 type request struct {
-	data           []byte // the encoded command
-	class          routing.Class
-	operation      readlink.Operation
-	requestID      []byte // within data, for routing.DeduplicatedWrite
-	handler        Handler
-	timeout        time.Duration // of a write's context, or 0
-	isPooled       bool
-	isSequenceable bool // a write channel may carry it
+	data            []byte // the encoded command
+	class           routing.Class
+	operation       readlink.Operation
+	requestID       []byte // within data, for routing.DeduplicatedWrite
+	handler         Handler
+	timeout         time.Duration // of a write's context, or 0
+	isPooled        bool
+	isSequenceable  bool // a write channel may carry it
+	isWritingScript bool
 
 	// laterShard is nil until the request leaves firstShard with its slot. It changes only under the mutex of the shard that it names.
 	firstShard *shard
@@ -72,7 +73,7 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 		return nil, err
 	}
 	*r = request{data: slices.Grow(r.data[:0], estimateRequestSize(arguments)), class: syntax.class, operation: readlink.FindOperation(arguments[0])}
-	r.isSequenceable = readlink.IsWriteCommand(arguments[0])
+	r.isSequenceable, r.isWritingScript = readlink.IsWriteCommand(arguments[0]), syntax.isWritingScript
 	r.data = resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0])
 	for index := 1; index < len(arguments); index++ {
 		r.data = resp.AppendBulk(r.data, arguments[index])

@@ -121,6 +121,11 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	e.globals.RawSetString("KEYS", lua.LFalse)
 	e.globals.RawSetString("ARGV", lua.LFalse)
 	e.executeCommand = nil
+	var message string
+	if err != nil {
+		message = fmt.Sprintf("%s script: %s", describeError(getErrorValue(err)), call.Script.Digest)
+		e.budget.addAllocation(2 * len(message))
+	}
 	// A single slow run on the event loop is more likely a pause of the process.
 	if e.budget.limits != InlineLimits {
 		call.Script.isSlow.Store(e.budget.elapsed-before.elapsed > InlineLimits.Duration || e.budget.allocatedSize-before.allocatedSize > InlineLimits.AllocatedSize)
@@ -129,7 +134,7 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	case e.budget.err != nil:
 		return resp.AppendError(output, "ERR "+e.budget.err.Error()), true
 	case err != nil:
-		return appendScriptError(output, fmt.Sprintf("%s script: %s", describeError(getErrorValue(err)), call.Script.Digest)), true
+		return appendScriptError(output, message), true
 	}
 	return extended, false
 }

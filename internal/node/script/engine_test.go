@@ -86,6 +86,17 @@ func TestErrorAfterTailCallsAllocatesNoTraceback(t *testing.T) {
 	}
 }
 
+func TestRaisedErrorsOfATransactionExhaustItsMemory(t *testing.T) {
+	engine, call := NewEngine(), Call{Script: NewScript([]byte("error('" + strings.Repeat("x", 4000) + "')"))}
+	require.NoError(t, call.Script.Compile())
+	engine.ResetBudget(Limits{Duration: time.Hour, AllocatedSize: 1 << 20})
+	var output []byte
+	for count := 0; count < 1000 && engine.ChargeBudget(0) == nil; count++ {
+		output, _ = engine.RunScript(output, &call)
+	}
+	require.Less(t, len(output), 1<<20)
+}
+
 func TestScriptsBeyondALimitFail(t *testing.T) {
 	engine := NewEngine()
 	for source, expected := range map[string]string{

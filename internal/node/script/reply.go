@@ -15,7 +15,7 @@ import (
 const maxMessageSize = 4 << 10
 
 // reservedCodes make a gateway or a client resend a request, or take the reply for a marker.
-var reservedCodes = []string{"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "UNCERTAIN", "THROTTLED", "DEFERRED", "RESUMED"}
+var reservedCodes = []string{"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "UNCERTAIN", "THROTTLED", "DEFERRED", "RESUMED", "NOSCRIPT"}
 
 // appendScriptError appends an error whose text a script has chosen.
 func appendScriptError(output []byte, message string) []byte {

@@ -1,0 +1,10 @@
+# The Go client returns `ErrNotExecuted` for a script whose writes are committed
+
+**Found by** a model tester of the clients, with a script that debited one key and returned the error of `redis.pcall` for another.
+
+**Cause.** A script that returns an error keeps its writes, as in Valkey. The client took every error reply to a first attempt for a refusal.
+
+**Fix.** An error reply to `EVAL` or `EVALSHA` has an unknown outcome, unless the script has raised it or no script can return it. `NOSCRIPT` is now one of those codes.
+The text does not tell the node's other refusals, such as `OOM`, from a returned error, so they are reported as unknown too.
+
+**Test.** `TestErrorThatAScriptMayHaveReturnedHasAnUnknownOutcome`.
