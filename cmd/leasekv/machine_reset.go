@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
@@ -49,8 +50,9 @@ a new identity file, nothing on it exposes outdated directories, so check that t
 
 // resetMachine returns a description of the files that it has deleted.
 func resetMachine(cluster *topology.Cluster, name, identityDirectory string, dataDirectory supervisor.Directory) (deleted string, err error) {
+	var document *configuration.Document
 	if dataDirectory != "" {
-		if cluster, _, err = supervisor.LoadMachineCluster(cluster, dataDirectory.GetDocumentCache(), dataDirectory.GetMembersFile()); err != nil {
+		if cluster, document, err = supervisor.LoadMachineCluster(cluster, dataDirectory.GetDocumentCache(), dataDirectory.GetMembersFile()); err != nil {
 			return "", err
 		}
 	}
@@ -76,5 +78,26 @@ func resetMachine(cluster *topology.Cluster, name, identityDirectory string, dat
 			err = errors.Join(err, os.RemoveAll(dataDirectory.GetHistoryFile(member.ID)))
 		}
 	}
+	if document != nil {
+		err = errors.Join(err, resetGroupNodes(document, cluster, name, identityDirectory))
+	}
 	return deleted, err
+}
+
+// resetGroupNodes deletes the named machine's records of the group of document. Those of other groups do not affect it.
+func resetGroupNodes(document *configuration.Document, cluster *topology.Cluster, name, identityDirectory string) (err error) {
+	group := document.BuildGroup(cluster)
+	for _, member := range group.GetMachineNodes(name) {
+		if path, pathErr := node.GetBootHistoryPath(node.FormatGroupScope(group), member); pathErr == nil {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	if identityDirectory == identityfile.NoDirectory {
+		return err
+	}
+	path, pathErr := identityfile.GetPath(identityDirectory, cluster.ID, formatGroupIdentityName(document, name))
+	if _, statErr := os.Stat(string(path)); statErr == nil {
+		pathErr = path.RemoveFile()
+	}
+	return errors.Join(err, pathErr)
 }

@@ -5,11 +5,14 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -62,6 +65,9 @@ func (f *operatorFlags) changeSettings(ctx context.Context, command *cobra.Comma
 func printSettings(ctx context.Context, command *cobra.Command, store *adminclient.DocumentStore, document *configuration.Document) error {
 	nodes := store.GetClient().GetCluster().Nodes
 	responses, _ := store.GetClient().CollectDetails(ctx, nodes) // The table describes the nodes that respond.
+	for _, name := range store.GetClient().GetCluster().GetMachineNames() {
+		correctGatewayPort(ctx, store.GetClient(), name, responses)
+	}
 	table, shared := newTable(command.OutOrStdout(), "KEY\tVALUE\tSOURCE"), document.ListSettings(true)
 	for _, key := range slices.Sorted(maps.Keys(store.GetClient().GetCluster().ListSettings())) {
 		machines := map[string][]string{}
@@ -84,4 +90,26 @@ func printSettings(ctx context.Context, command *cobra.Command, store *adminclie
 		}
 	}
 	return table.Flush()
+}
+
+// correctGatewayPort replaces the gateway_port of the named machine's responses, which repeat the stored one, if its gateway still has another.
+func correctGatewayPort(ctx context.Context, client *adminclient.Client, name string, responses map[topology.Node]adminapi.ConfigurationResponse) {
+	cluster := client.GetCluster()
+	nodes := slices.DeleteFunc(slices.Clone(cluster.GetMachineNodes(name)), func(node topology.Node) bool { return responses[node].Settings == nil })
+	if len(nodes) == 0 {
+		return
+	}
+	status, _ := client.GetGatewayStatus(ctx, name) // Without a response, the nodes' value stays.
+	if status == nil || status.UpdateError == "" {
+		return
+	}
+	var value string
+	_, portText, _ := net.SplitHostPort(status.Address)
+	if actual, err := strconv.Atoi(portText); err == nil && status.Report != nil {
+		expected, _ := cluster.FindGatewayPort(name)
+		value = strconv.Itoa(cluster.GatewayPort + actual - expected)
+	}
+	for _, node := range nodes {
+		responses[node].Settings["gateway_port"] = value
+	}
 }

@@ -70,6 +70,7 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 				outdatedMachines, err = editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
 				return err
 			})
+			outdatedMachines = client.SelectAuthenticatingMachines(command.Context(), outdatedMachines)
 		} else {
 			isUnconfirmed, err = editUsersFile(command, cluster, edit(directory, arguments[0], role))
 		}

@@ -24,9 +24,17 @@ func GetBootHistoryPath(clusterID string, member topology.Node) (string, error) 
 	return vfs.GetVolatilePath("history-" + raft.ComputeHistoryID(key).String())
 }
 
+// FormatGroupScope returns the clusterID of GetBootHistoryPath for a configuration group. Successive groups reuse node IDs and ports.
+func FormatGroupScope(group *topology.Cluster) string {
+	return fmt.Sprintf("%s@%v", group.ID, group.Incarnation)
+}
+
 func (n *node) openMachineRecord() *machineRecord {
-	r := &machineRecord{}
-	if path, err := GetBootHistoryPath(n.options.Cluster.ID, n.self); err != nil {
+	r, scope := &machineRecord{}, n.options.Cluster.ID
+	if n.isGroupNode() {
+		scope = FormatGroupScope(n.options.Cluster)
+	}
+	if path, err := GetBootHistoryPath(scope, n.self); err != nil {
 		n.logger.Warn("cannot record the node's history for this boot", "error", err)
 	} else {
 		r.files = append(r.files, n.newRecordFile(path))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -68,7 +67,7 @@ func TestEveryChangeOfAUserReachesEveryProcess(t *testing.T) {
 	c.requireSuccess("user", "rotate", "rotated")
 	c.copyFile("previous.secret", "operator/security/rotated.secret")
 	for _, change := range []string{"remove removed", "set-role demoted read-only", "set-rules restricted --allow=@read", "revoke-previous rotated"} {
-		assert.Contains(t, c.requireFailure(strings.Fields("user "+change)...), "unconfirmed machines (m3)")
+		assert.Contains(t, c.requireFailure(strings.Fields("user "+change)...), "m3): make sure")
 	}
 
 	// The operator's host is lost, and its replacement starts from the file of the installation.
@@ -123,11 +122,7 @@ func TestOutdatedMachineReadmitsNoRemovedUser(t *testing.T) {
 func TestUserCommandAsksGatewaysWithoutMonitorPort(t *testing.T) {
 	c := startMachines(t, "--tls")
 	c.killMachines(firstMachines...)
-	for _, path := range c.listPaths("*/cluster.toml") {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, regexp.MustCompile(`(?m)^monitor_port = \d+`).ReplaceAll(content, []byte("monitor_port = 0")), 0o600))
-	}
+	c.editClusterFiles(`(?m)^monitor_port = \d+`, "monitor_port = 0")
 	c.startMachines(firstMachines...)
 	c.requireSuccess("init")
 	for index, name := range firstMachines {
@@ -159,4 +154,17 @@ func TestApplicationGatewayServesTheFeed(t *testing.T) {
 	assert.Empty(t, c.sendCommand(address, "ledger", "XREAD", "STREAMS", key, "0"), "an array has no text")
 	assert.Contains(t, c.sendCommand(address, "payments", "XREAD", "STREAMS", key, "0"), "NOPERM")
 	assert.Contains(t, c.sendCommand(seeds[0], "sidecar", "CONFIG", "GET", "request_timeout"), "NOPERM")
+}
+
+func TestOperatorCanRevokeItsOwnSecret(t *testing.T) {
+	c, seeds := startClusterWithUsers(t)
+	c.copyFile("operator/security/admin.secret", "previous.secret")
+	c.requireSuccess("user", "rotate", "admin")
+	addresses := append(seeds, c.getGatewayAddress("m1"))
+	c.waitForReply("PONG", addresses[3], "admin", "PING")
+	c.copyFile("previous.secret", "operator/security/admin.secret")
+	c.requireSuccess("user", "revoke-previous", "admin")
+	for _, address := range addresses {
+		assert.Contains(t, c.sendCommand(address, "admin", "PING"), "WRONGPASS")
+	}
 }

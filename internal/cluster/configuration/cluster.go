@@ -87,7 +87,7 @@ func (d *Document) ConcernsNodes(previous *Document) bool {
 	isChanging := slices.ContainsFunc(d.Plans, func(plan Plan) bool { return len(plan.Changes) > 0 })
 	isMoving := slices.ContainsFunc(d.Plans, func(plan Plan) bool { return len(plan.Moves) > 0 })
 	hasEqualShards := slices.EqualFunc(d.Shards, previous.Shards, func(a, b Shard) bool {
-		hasEqualMembers := HasReached(a.Layout, b.Layout) && HasReached(b.Layout, a.Layout)
+		hasEqualMembers := HasReached(a.Layout, b.Layout) && HasReached(b.Layout, a.Layout) && (a.Layout.Revision.Number > 0 || slices.Equal(a.Layout.Nodes, b.Layout.Nodes))
 		hasEqualSlots := a.SlotVersion == b.SlotVersion && slices.Equal(a.Slots, b.Slots) || isMoving && a.IsStarting() == b.IsStarting()
 		return hasEqualSlots && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
 	})

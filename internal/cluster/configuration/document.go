@@ -135,6 +135,23 @@ func (d *Document) recordMachines(nodes []topology.Node) {
 	}
 }
 
+// RecordAddresses takes the addresses that the leader of shard uses. Until its first change they come from the cluster files, which may be edited.
+func (d *Document) RecordAddresses(shard int, actual topology.Layout) {
+	recorded := d.FindLayout(shard)
+	if recorded == nil || recorded.Revision.Number > 0 || actual.Revision.Number > 0 {
+		return
+	}
+	for index := range recorded.Nodes {
+		node := &recorded.Nodes[index]
+		if member := actual.FindNode(node.ID); member != nil && member.Machine == node.Machine {
+			if machine := d.FindMachine(node.Machine); node.Host != member.Host {
+				machine.Host, machine.ListenHost, node.Host, node.ListenHost = member.Host, member.ListenHost, member.Host, member.ListenHost
+			}
+			node.ClientPort, node.PeerPort, node.AdminPort = member.ClientPort, member.PeerPort, member.AdminPort
+		}
+	}
+}
+
 // AddMachines appends those of machines that the document lacks.
 func (d *Document) AddMachines(machines []topology.Machine) {
 	for _, machine := range machines {

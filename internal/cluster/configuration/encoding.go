@@ -115,6 +115,8 @@ var planFields = wire.TaggedFields[Plan]{
 	wire.NewRepeatedField(14, func(p *Plan) *[]string { return &p.Log }, textFields),
 	wire.NewUintField(15, math.MaxInt, func(p *Plan) *int { return &p.LineCount }),
 	wire.NewUintField(16, math.MaxUint16, func(p *Plan) *int { return &p.BasePort }),
+	wire.NewStringField(17, func(p *Plan) *string { return &p.EmptiedMachine }),
+	wire.NewBoolField(18, func(p *Plan) *bool { return &p.RefusesZoneRisk }),
 	wire.NewRepeatedField(30, func(p *Plan) *[]Move { return &p.Moves }, moveFields),
 	wire.NewUintField(31, slot.Count, func(p *Plan) *int { return &p.ShardCount }),
 	wire.NewUintField(32, slot.Count, func(p *Plan) *int { return &p.PreviousShardCount }),

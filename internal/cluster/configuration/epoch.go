@@ -56,7 +56,11 @@ type Recovery struct {
 func (d *Document) StartEpoch(recovery Recovery) (*Document, error) {
 	next, previous := d.Clone(), d.Revision.Epoch
 	if !defect.RecoveryKeepsPlans {
-		next.Plans = nil
+		stoppedID := d.findStoppedSettingsPlanID()
+		next.Plans = slices.DeleteFunc(next.Plans, func(plan Plan) bool { return plan.ID != stoppedID })
+		for index := range next.Plans {
+			next.Plans[index].HasEnded = true
+		}
 	}
 	for _, layout := range recovery.Layouts {
 		previous = max(previous, layout.GroupEpoch)

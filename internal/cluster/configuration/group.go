@@ -39,6 +39,11 @@ func (d *Document) ComputeVoterCount() int {
 	return max(size, replicaCount)
 }
 
+// ComputeGroupSize returns the number of voters that the group has once all machines run.
+func (d *Document) ComputeGroupSize() int {
+	return min(d.ComputeVoterCount(), len(d.listUsedMachines()))
+}
+
 // placeGroup replaces the group by a new one on the machines that isRunning accepts. It avoids the ports of the present one, which may still run.
 func (d *Document) placeGroup(isRunning func(machine string) bool) error {
 	candidates := slices.DeleteFunc(d.listUsedMachines(), func(machine topology.Machine) bool { return !isRunning(machine.Name) })

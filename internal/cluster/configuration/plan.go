@@ -52,7 +52,11 @@ type Plan struct {
 	// DrainedMachine, unless empty, has IsDrained copied to its nodes.
 	DrainedMachine string
 	IsDrained      bool
-	// Machines restart in this order. The first FinishedMachineCount have done so.
+	// EmptiedMachine, unless empty, gets no node from another plan while this one runs.
+	EmptiedMachine string
+	// RefusesZoneRisk makes the reconciler cancel the plan before a step that has become unsafe since the zones have changed.
+	RefusesZoneRisk bool
+	// Machines restart in this order. The first FinishedMachineCount have done so. KindSettings lists its finished restarts.
 	Machines             []string
 	FinishedMachineCount int
 	// GroupInstanceIDs are those of the group's processes that ran on the next machine when its restart began.
@@ -226,8 +230,9 @@ func (d *Document) EndPlan(plan *Plan) {
 	}
 	plan.HasEnded, plan.IsDeferred, plan.StepCount = true, false, plan.DoneCount
 	id, excessCount := plan.ID, len(d.Plans)-len(d.ListRunningPlans())-maxEndedPlanCount
+	stoppedID := d.findStoppedSettingsPlanID()
 	d.Plans = slices.DeleteFunc(d.Plans, func(other Plan) bool {
-		if !other.HasEnded || other.ID == id {
+		if !other.HasEnded || other.ID == id || other.ID == stoppedID {
 			return false
 		}
 		excessCount--

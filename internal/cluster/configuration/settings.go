@@ -1,6 +1,8 @@
 package configuration
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +15,7 @@ import (
 type Setting struct {
 	Key, Value string
 	// IsShared is true once a command has set the key. Until then each machine takes it from its own
-	// cluster file, and Value is that of the adoption's file.
+	// cluster file, and Value is the one that was in effect at the adoption or the last ChangeRunningSettings.
 	IsShared bool
 }
 
@@ -56,17 +58,61 @@ func (d *Document) SetSettings(changed topology.Settings) error {
 	return nil
 }
 
+// ChangeRunningSettings is SetSettings for machines that run with the settings in running, by name. It completes and validates
+// changed with the values of each machine's own file, and fails unless all machines would share the same result.
+func (d *Document) ChangeRunningSettings(changed topology.Settings, running map[string]topology.Settings) error {
+	if len(running) == 0 {
+		return errors.New("no node has reported the settings in effect")
+	}
+	var first *Document
+	names := slices.Sorted(maps.Keys(running))
+	for _, name := range names {
+		next := *d
+		next.Settings = slices.Clone(d.Settings)
+		for index, setting := range next.Settings {
+			if value, found := running[name][setting.Key]; found && !setting.IsShared && topology.IsChangeableSetting(setting.Key) {
+				next.Settings[index].Value = value
+			}
+		}
+		if err := next.SetSettings(changed); err != nil {
+			return err
+		}
+		first = cmp.Or(first, &next)
+		expected, actual := first.ListSettings(true), next.ListSettings(true)
+		for _, key := range slices.Sorted(maps.Keys(expected)) {
+			if actual[key] != expected[key] {
+				return fmt.Errorf("%s would be %q on %s and %q on %s, because their cluster files differ: give each differing key in this command",
+					key, expected[key], names[0], actual[key], name)
+			}
+		}
+	}
+	d.Settings = first.Settings
+	return nil
+}
+
 // AddMissingSettingsPlan is for a node that has started without the shared settings, as on a wiped machine that reached
 // no other. It adds nothing if the last such plan runs, was cancelled or could not finish.
 func (d *Document) AddMissingSettingsPlan() {
-	for _, plan := range slices.Backward(d.Plans) {
-		if plan.Kind == KindSettings && (!plan.HasEnded || plan.IsCancelled || plan.Error != "") {
-			return
-		} else if plan.Kind == KindSettings {
-			break
+	if plan := d.findLastSettingsPlan(); plan == nil || plan.HasEnded && d.findStoppedSettingsPlanID() == 0 {
+		d.AddPlan(Plan{Kind: KindSettings, Command: "setting set"})
+	}
+}
+
+func (d *Document) findLastSettingsPlan() *Plan {
+	for index, plan := range slices.Backward(d.Plans) {
+		if plan.Kind == KindSettings {
+			return &d.Plans[index]
 		}
 	}
-	d.AddPlan(Plan{Kind: KindSettings, Command: "setting set"})
+	return nil
+}
+
+// findStoppedSettingsPlanID returns 0 unless the last plan of settings was cancelled or could not finish. The document keeps that plan.
+func (d *Document) findStoppedSettingsPlanID() uint64 {
+	if plan := d.findLastSettingsPlan(); plan != nil && (plan.IsCancelled || plan.Error != "") {
+		return plan.ID
+	}
+	return 0
 }
 
 func (d *Document) storeSettings(cluster *topology.Cluster, isShared func(key string) bool) {

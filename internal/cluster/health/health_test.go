@@ -103,3 +103,12 @@ func TestToleranceCountsOnlyAvailableVoters(t *testing.T) {
 	voters[1].IsAvailable = false
 	require.Equal(t, map[string]int{"m1": 0, "m2": 0, "m3": 1, "m4": 1, "m5": 1}, ComputeTolerance(voters).Machines)
 }
+
+func TestMachinesWithoutAZoneCountAsOneZone(t *testing.T) {
+	var voters Voters
+	for index, zone := range []string{"a", "b", "", "", ""} {
+		voters = append(voters, Voter{adminapi.Location{Machine: fmt.Sprint("m", index+1), Zone: zone}, true})
+	}
+	require.Equal(t, "The cluster cannot lose zone (none) (1 shard). It can lose a or b.", ComputeTolerance(voters).Describe()[0])
+	require.Empty(t, ComputeTolerance(voters[2:]).Zones)
+}

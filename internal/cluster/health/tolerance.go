@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -54,8 +55,11 @@ type Tolerance struct {
 // ComputeTolerance takes the voters of each shard.
 func ComputeTolerance(shards ...Voters) Tolerance {
 	tolerance := Tolerance{Zones: map[string]int{}, Machines: map[string]int{}}
+	hasZones := slices.ContainsFunc(slices.Concat(shards...), func(voter Voter) bool { return voter.Zone != "" })
 	for _, voters := range shards {
-		voters.addDependencies(tolerance.Zones, func(voter Voter) string { return voter.Zone })
+		if hasZones { // The machines without a zone count as one further zone.
+			voters.addDependencies(tolerance.Zones, func(voter Voter) string { return topology.FormatZone(voter.Zone) })
+		}
 		voters.addDependencies(tolerance.Machines, func(voter Voter) string { return voter.Machine })
 	}
 	return tolerance

@@ -144,12 +144,15 @@ func executeRequest(client *http.Client, node topology.Node, request *http.Reque
 		return consume(response.Body)
 	}
 	var refusal adminapi.ErrorResponse
+	isDenied := response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden
 	switch err := decodeResponse(node, response.Body, &refusal); {
+	case isDenied && refusal.Error == "" && response.TLS != nil: // A monitor port refuses in plain text.
+		return fmt.Errorf("%w: HTTP status %d", ErrAccessDenied, response.StatusCode)
 	case err != nil || refusal.Error == "":
 		return fmt.Errorf("%s %w: HTTP status %d", node.GetAdminAddress(), errUnknownPort, response.StatusCode)
 	case refusal.Error == adminapi.ErrFaultsDisabled.Error():
 		return adminapi.ErrFaultsDisabled
-	case response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden:
+	case isDenied:
 		return fmt.Errorf("%w: %s", ErrAccessDenied, refusal.Error)
 	}
 	return errors.New(refusal.Error)

@@ -12,6 +12,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
+// ErrMachineBound is the refusal of an initialization on a machine whose identity file shows that it has held data.
+var ErrMachineBound = errors.New("although its nodes are empty")
+
 // WithIncarnation returns a client like c for the incarnation that an init or restore with c has created.
 func (c *Client) WithIncarnation(incarnation raft.HistoryID) *Client {
 	return c.WithCluster(c.cluster.WithIncarnation(incarnation))
@@ -22,8 +25,8 @@ func (c *Client) beginInitIncarnation(ctx context.Context, statuses NodeStatuses
 	interrupted := statuses[0].Replica.GetHistory().Origin
 	for index, status := range statuses {
 		if machine, name := status.Identity, c.cluster.Nodes[index].Machine; machine != nil && machine.IsBound && (interrupted == 0 || machine.Incarnation != interrupted) {
-			return fmt.Errorf("machine %[1]s already belongs to incarnation %[2]v of this cluster, although its nodes are empty; nothing was modified. Mount the data volumes, or use leasekv restore. "+
-				"To give up that data, stop each machine and run on it: leasekv machine reset --config FILE --name %[1]s --identity-dir %[3]s", name, machine.Incarnation, machine.File.GetDirectory())
+			return fmt.Errorf("machine %[1]s already belongs to incarnation %[2]v of this cluster, %[4]w; nothing was modified. Mount the data volumes, or use leasekv restore. "+
+				"To give up that data, stop each machine and run on it: leasekv machine reset --config FILE --name %[1]s --identity-dir %[3]s", name, machine.Incarnation, machine.File.GetDirectory(), ErrMachineBound)
 		}
 	}
 	incarnation, err := c.ProposeOrigin(ctx, c.cluster.Nodes[0])

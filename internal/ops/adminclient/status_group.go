@@ -19,6 +19,8 @@ type GroupStatus struct {
 	Plans         []PlanStatus   `json:"plans,omitempty"`
 	// problems holds the findings about Members.
 	problems health.Problems
+	// expectedCount is the configuration.Document.ComputeGroupSize.
+	expectedCount int
 }
 
 // PlanStatus summarizes a configuration.Plan.
@@ -47,7 +49,7 @@ func (c *Client) getGroupStatus(ctx context.Context) *GroupStatus {
 			return current.getGroupStatus(ctx)
 		}
 	}
-	status.Revision = document.Revision
+	status.Revision, status.expectedCount = document.Revision, document.ComputeGroupSize()
 	for _, plan := range document.ListRunningPlans() {
 		status.Plans = append(status.Plans, PlanStatus{plan.ID, plan.Command, plan.DescribeState(), plan.DoneCount, plan.StepCount})
 	}
@@ -66,7 +68,7 @@ func (g *GroupStatus) Describe() []string {
 		}
 	}
 	if g.LeaderMachine != "" {
-		state = fmt.Sprintf("is ready on %d of %d machines, and %s leads it", readyCount, len(g.Members), g.LeaderMachine)
+		state = fmt.Sprintf("is ready on %d of %d machines, and %s leads it", readyCount, max(len(g.Members), g.expectedCount), g.LeaderMachine)
 	}
 	lines := []string{fmt.Sprintf("The configuration group %s.", state)}
 	for _, plan := range g.Plans {

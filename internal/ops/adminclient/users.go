@@ -14,11 +14,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // usersTimeout bounds the wait for running nodes, and then that for running gateways, to apply new users.
-const usersTimeout = 3 * time.Second
+const usersTimeout = 10 * time.Second
 
 var errOtherUsers = errors.New("it has other users")
 
@@ -52,6 +53,7 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 		return nil, nil, err
 	}
 	result.AdvanceRevision()
+	confirmation := store.GetClient().newUsersConfirmation(ctx, result, current)
 	if err := store.UpdateDocument(ctx, func(next *configuration.Document) error {
 		if next.Users != document.Users && next.Users != string(result.Format()) {
 			return errors.New("another command has changed the users meanwhile: run this one again")
@@ -61,8 +63,37 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	}); err != nil {
 		return nil, nil, err
 	}
-	outdatedMachines = store.GetClient().waitForNodeUsers(ctx, result)
-	return result, store.GetClient().waitForGatewayUsers(ctx, result, outdatedMachines), nil
+	outdatedMachines = store.GetClient().waitForNodeUsers(ctx, confirmation)
+	return result, store.GetClient().waitForGatewayUsers(ctx, confirmation, outdatedMachines), nil
+}
+
+// usersConfirmation says which responses prove that a process enforces changed users.
+type usersConfirmation struct {
+	digest string
+	// admittingMachines have accepted the operator before a change that revokes its secret, so a later refusal proves that change.
+	// Another machine may refuse because it has missed an earlier one.
+	admittingMachines []string
+}
+
+func (c *Client) newUsersConfirmation(ctx context.Context, users *security.Users, operator credentials.Credentials) usersConfirmation {
+	confirmation := usersConfirmation{digest: users.ComputeDigest()}
+	if users.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) == security.RoleNone {
+		responses, _ := c.CollectDetails(ctx, c.cluster.Nodes) // The other machines cannot confirm.
+		for node := range responses {
+			confirmation.admittingMachines = append(confirmation.admittingMachines, node.Machine)
+		}
+	}
+	return confirmation
+}
+
+func (u usersConfirmation) checkResponse(machineName, digest string, err error) error {
+	switch isRefusal := errors.Is(err, ErrAccessDenied) || errors.Is(err, respconn.ErrAuthentication); {
+	case isRefusal && slices.Contains(u.admittingMachines, machineName):
+		return nil
+	case isRefusal, err == nil && digest != u.digest:
+		return errOtherUsers
+	}
+	return err
 }
 
 // checkRoleSupport refuses security.RoleGateway during an upgrade, because a machine of an earlier release would ignore all of users.
@@ -108,25 +139,21 @@ func (c *Client) FindUsersInEffect(ctx context.Context) (*security.Users, error)
 	return stored, nil
 }
 
-func (c *Client) waitForNodeUsers(ctx context.Context, users *security.Users) (outdatedMachines []string) {
+func (c *Client) waitForNodeUsers(ctx context.Context, confirmation usersConfirmation) (outdatedMachines []string) {
 	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
 	silent, _ := c.OfferDocument(ctx, nodes, c.document)
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	digest := users.ComputeDigest()
 	_ = ForEachNode(nodes, func(node topology.Node) error {
 		err := RetryUntilSuccess(ctx, func() error {
 			status, err := c.GetSecurityStatus(ctx, node)
-			if err == nil && status.Users != digest {
-				return errOtherUsers
-			} else if slices.Contains(silent, node) {
+			if err = confirmation.checkResponse(node.Machine, status.Users, err); !errors.Is(err, errOtherUsers) && slices.Contains(silent, node) {
 				return MarkPermanent(err)
 			}
 			return err
 		})
-		// A refusal shows that the node has applied a change of the operator's own user.
-		if err != nil && !errors.Is(err, ErrAccessDenied) {
+		if err != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
 			outdatedMachines = append(outdatedMachines, node.Machine)
@@ -137,15 +164,15 @@ func (c *Client) waitForNodeUsers(ctx context.Context, users *security.Users) (o
 }
 
 // waitForGatewayUsers returns skippedMachines and the other machines whose gateway has not confirmed users.
-func (c *Client) waitForGatewayUsers(ctx context.Context, users *security.Users, skippedMachines []string) (outdatedMachines []string) {
+func (c *Client) waitForGatewayUsers(ctx context.Context, confirmation usersConfirmation, skippedMachines []string) (outdatedMachines []string) {
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
 	defer cancel()
-	names, digest := c.cluster.GetMachineNames(), users.ComputeDigest()
+	names := c.cluster.GetMachineNames()
 	outdatedMachines = make([]string, len(names))
 	var queries sync.WaitGroup
 	for index, name := range names {
 		queries.Go(func() {
-			if slices.Contains(skippedMachines, name) || RetryUntilSuccess(ctx, func() error { return c.checkGatewayUsers(ctx, name, digest) }) != nil {
+			if slices.Contains(skippedMachines, name) || RetryUntilSuccess(ctx, func() error { return c.checkGatewayUsers(ctx, name, confirmation) }) != nil {
 				outdatedMachines[index] = name
 			}
 		})
@@ -155,7 +182,7 @@ func (c *Client) waitForGatewayUsers(ctx context.Context, users *security.Users,
 }
 
 // checkGatewayUsers asks the supervisor, or else the gateway itself.
-func (c *Client) checkGatewayUsers(ctx context.Context, machineName, digest string) error {
+func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, confirmation usersConfirmation) error {
 	var actual string
 	status, err := c.GetMachineStatus(ctx, machineName)
 	switch address, hasGateway := c.cluster.FindGatewayAddress(machineName); {
@@ -163,7 +190,7 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName, digest stri
 		return nil
 	case err == nil && status.Gateway.Report != nil:
 		actual = status.Gateway.Report.Users
-	case errors.Is(err, ErrNoSupervisor):
+	case errors.Is(err, ErrNoSupervisor), errors.Is(err, ErrAccessDenied) && hasGateway:
 		var fields map[string]string
 		fields, err = fetchInfoFields(ctx, address, c.getCredentials)
 		if errors.Is(err, syscall.ECONNREFUSED) && len(c.cluster.GetMachineNodes(machineName)) == 0 {
@@ -171,8 +198,24 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName, digest stri
 		}
 		actual = fields["users_digest"]
 	}
-	if err == nil && actual != digest {
-		return errOtherUsers
-	}
-	return err
+	return confirmation.checkResponse(machineName, actual, err)
+}
+
+// SelectAuthenticatingMachines omits those of names that have no nodes and do not respond. The document keeps a machine after its retirement.
+func (c *Client) SelectAuthenticatingMachines(ctx context.Context, names []string) []string {
+	selected := make([]string, len(names))
+	_ = runConcurrently(len(names), func(index int) error { // It returns no error.
+		if selected[index] = names[index]; len(c.cluster.GetMachineNodes(names[index])) == 0 {
+			ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+			defer cancel()
+			address, _ := c.cluster.FindGatewayAddress(names[index])
+			if socket, err := respconn.DialTCP(ctx, address); err == nil {
+				socket.Close()
+			} else {
+				selected[index] = ""
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(selected, func(name string) bool { return name == "" })
 }

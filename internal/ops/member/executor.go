@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // ListExecutors returns the executors of the plans that this package makes.
@@ -45,16 +47,26 @@ func ExecuteChanges(ctx context.Context, run *reconciler.Run) error {
 	if err != nil || plan.Kind != configuration.KindMembers {
 		return err
 	}
-	if run.GetClient().GetDocument().PlanGroupChange(func(string) bool { return true }, plan.BasePort) == nil {
-		return nil
+	return planGroupChange(ctx, run)
+}
+
+// planGroupChange returns once the plan has the next change of the configuration group, or needs none.
+func planGroupChange(ctx context.Context, run *reconciler.Run) error {
+	for run.GetClient().GetDocument().PlanGroupChange(func(string) bool { return true }, run.GetPlan().BasePort) != nil {
+		running := newPlanOperator(ctx, run, run.GetClient()).fetchListenHosts(ctx)
+		if err := run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
+			addGroupChange(document, plan, func(machine string) bool {
+				_, isRunning := running[machine]
+				return isRunning
+			})
+		}); err != nil || !run.GetPlan().IsDeferred {
+			return err
+		}
+		if !clock.SleepUntilDone(ctx, deferredPollInterval) {
+			return context.Cause(ctx)
+		}
 	}
-	running := newPlanOperator(ctx, run, run.GetClient()).fetchListenHosts(ctx)
-	return run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
-		addGroupChange(document, plan, func(machine string) bool {
-			_, isRunning := running[machine]
-			return isRunning
-		})
-	})
+	return nil
 }
 
 // changeExecutor makes the steps of one shard, or of configuration.GroupShard.
@@ -77,7 +89,8 @@ func (e changeExecutor) executeChange(ctx context.Context) error {
 		}
 		stepContext, cancel := e.run.CancelWhen(ctx, func(next *configuration.Document) bool {
 			nextPlan := e.run.FindPlan(next)
-			return nextPlan.FindChange(e.shard) == nil || nextPlan.IsCancelled != plan.IsCancelled || next.FindLayout(e.shard).Revision != document.FindLayout(e.shard).Revision
+			return nextPlan.FindChange(e.shard) == nil || nextPlan.IsCancelled != plan.IsCancelled || next.FindLayout(e.shard).Revision != document.FindLayout(e.shard).Revision ||
+				!slices.Equal(next.Machines, document.Machines) // The step was checked against their zones.
 		})
 		err := e.executeStep(stepContext, newPlanOperator(ctx, e.run, client), document)
 		isObsolete := stepContext.Err() != nil && ctx.Err() == nil
@@ -88,6 +101,14 @@ func (e changeExecutor) executeChange(ctx context.Context) error {
 }
 
 func (e changeExecutor) executeStep(ctx context.Context, o *Operator, document *configuration.Document) error {
+	if checkPlannedZones(document, e.run.FindPlan(document), e.shard) != nil {
+		return e.run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
+			if err := checkPlannedZones(document, plan, e.shard); err != nil {
+				plan.AddProgress(0, fmt.Sprintf("cancelled, because the zones have changed: %v", err))
+				document.CancelPlan(plan)
+			}
+		})
+	}
 	next, found := computeNextStep(document, e.run.FindPlan(document), e.shard, func(node topology.Node) bool {
 		_, err := o.getClient().GetStatus(ctx, node)
 		return err == nil

@@ -95,7 +95,7 @@ func (o *Operator) listRestartedNodes(names []string) (all []topology.Node, err 
 	return all, nil
 }
 
-// restartMachine skips the nodes that have mark, and gives it to the others.
+// restartMachine skips the nodes that have mark, and gives it to the others. With the zero mark it skips none.
 func (o *Operator) restartMachine(ctx context.Context, name string, mark adminapi.RestartMark, groupInstanceIDs []string) error {
 	nodes := o.GetCluster().GetMachineNodes(name)
 	restarted := o.findMarkedNodes(ctx, nodes, mark)

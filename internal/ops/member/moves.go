@@ -41,6 +41,7 @@ func (p *Plan) MoveMachine(source string, destinations []topology.Machine) error
 		return err
 	}
 	p.ResumeChanges()
+	p.emptiedMachine = source
 	if len(destinations) == 0 {
 		destinations = p.listRunningMachines()
 	}
@@ -150,7 +151,8 @@ func (p *Plan) listRunningMachines() []topology.Machine {
 	if p.runningMachines == nil {
 		counts := p.newAllocator().NodeCounts
 		p.runningMachines = slices.DeleteFunc(slices.Clone(p.cluster.Machines), func(machine topology.Machine) bool {
-			return counts[machine.Name] == 0 || !slices.ContainsFunc(p.cluster.GetMachineNodes(machine.Name), p.isRunning)
+			return counts[machine.Name] == 0 || slices.Contains(p.retiringMachines, machine.Name) ||
+				!slices.ContainsFunc(p.cluster.GetMachineNodes(machine.Name), p.isRunning)
 		})
 	}
 	return p.runningMachines

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
@@ -29,6 +30,22 @@ func computeNextStep(document *configuration.Document, plan *configuration.Plan,
 	}
 	next.layout.GroupEpoch = document.Revision.Epoch
 	return next, true
+}
+
+// checkPlannedZones repeats the command's checkZones for the steps to the next target of shard, with the present zones.
+func checkPlannedZones(document *configuration.Document, plan *configuration.Plan, shard int) error {
+	change := plan.FindChange(shard)
+	if change == nil || !plan.RefusesZoneRisk || plan.IsCancelled || shard == configuration.GroupShard {
+		return nil
+	}
+	current := document.FindLayout(shard).GetNextRevision()
+	for index, node := range current.Nodes {
+		current.Nodes[index].Zone = document.FindMachine(node.Machine).Zone
+	}
+	if steps := computeSteps(current, computeTarget(document, plan, change, func(topology.Node) bool { return true })); len(steps) > 0 {
+		return checkZones(current, steps)
+	}
+	return nil
 }
 
 func computeTarget(document *configuration.Document, plan *configuration.Plan, change *configuration.Change, isRunning func(topology.Node) bool) topology.Layout {
@@ -88,9 +105,17 @@ func finishChange(document *configuration.Document, plan *configuration.Plan, sh
 }
 
 // addGroupChange lets a plan whose shards are finished move the configuration group after them.
+// It defers the plan while the group lacks a voter that only a machine which is down can supply.
 func addGroupChange(document *configuration.Document, plan *configuration.Plan, isRunning func(machine string) bool) {
 	isBusy := slices.ContainsFunc(document.Plans, func(other configuration.Plan) bool { return other.FindChange(configuration.GroupShard) != nil })
 	if change := document.PlanGroupChange(isRunning, plan.BasePort); change != nil && !isBusy && !plan.IsCancelled {
 		document.AddChanges(plan, *change)
+		isBusy = true
 	}
+	actual, expected := document.Group.CountVoters(), document.ComputeGroupSize()
+	isDeferred := actual < expected && !isBusy && !plan.IsCancelled && document.PlanGroupChange(func(string) bool { return true }, plan.BasePort) != nil
+	if isDeferred && !plan.IsDeferred {
+		plan.AddProgress(0, fmt.Sprintf("the configuration group has %d of %d voters until a machine that does not respond returns", actual, expected))
+	}
+	plan.IsDeferred = isDeferred
 }

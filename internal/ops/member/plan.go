@@ -34,10 +34,13 @@ type Plan struct {
 	// needsRevision holds the shards that get a step even if they seem to have their target.
 	needsRevision   map[int]bool
 	runningMachines []topology.Machine
-	// These record the arguments of SetZone and DrainMachine.
+	// These record the arguments of SetZone, MoveMachine and DrainMachine.
 	changedZones   map[string]string
+	emptiedMachine string
 	drainedMachine string
 	isDrained      bool
+	// retiringMachines are being emptied by running plans.
+	retiringMachines []string
 	// lastNodeID bounds the IDs that any shard had before this plan.
 	lastNodeID raft.NodeID
 	usedPorts  map[endpoint]bool

@@ -82,7 +82,7 @@ func (o *Operator) findMarkedNodes(ctx context.Context, nodes []topology.Node, e
 		mark, err := o.getClient().GetRestartMark(ctx, node)
 		mutex.Lock()
 		defer mutex.Unlock()
-		isMarked[node.ID] = err == nil && mark == expected
+		isMarked[node.ID] = err == nil && mark == expected && expected != adminapi.RestartMark{}
 		return err
 	})
 	return isMarked

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -20,13 +22,18 @@ const (
 	deferredPollInterval = 2 * time.Second
 	// deferralDelay exceeds the stop of a node, whose restart a previous reconciler may have begun.
 	deferralDelay = 6 * time.Second
+	// maxSettingsRestartCount permits a second restart, for a machine that was wiped after the first.
+	maxSettingsRestartCount = 2
 )
+
+var errSettingsIgnored = errors.New("has other settings even after a restart")
 
 // ChangeSettings stores settings in the document, and follows the plan that brings them into effect.
 func ChangeSettings(ctx context.Context, store *adminclient.DocumentStore, settings topology.Settings, options Options) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
+	running := fetchMachineSettings(ctx, store.GetClient())
 	var id uint64
 	err := store.UpdateDocument(ctx, func(document *configuration.Document) error {
 		// A plan of this kind applies all settings, so the newest replaces the others.
@@ -36,7 +43,7 @@ func ChangeSettings(ctx context.Context, store *adminclient.DocumentStore, setti
 			}
 		}
 		id = document.AddPlan(configuration.Plan{Kind: configuration.KindSettings, Command: options.Command, Parallelism: options.Parallelism}).ID
-		return document.SetSettings(settings)
+		return document.ChangeRunningSettings(settings, running)
 	})
 	if err != nil {
 		return err
@@ -44,10 +51,27 @@ func ChangeSettings(ctx context.Context, store *adminclient.DocumentStore, setti
 	return reconciler.FollowPlan(ctx, store, id, options.OnProgress)
 }
 
+// fetchMachineSettings returns the settings in effect on each responding machine. After an edit of its file, its nodes may differ.
+func fetchMachineSettings(ctx context.Context, client *adminclient.Client) map[string]topology.Settings {
+	responses, _ := client.CollectDetails(ctx, client.GetCluster().Nodes) // A machine that is down takes the result when it returns.
+	running := map[string]topology.Settings{}
+	for _, node := range client.GetCluster().Nodes {
+		if response, found := responses[node]; found && running[node.Machine] == nil {
+			running[node.Machine] = response.Settings
+		} else if found && !maps.Equal(running[node.Machine], response.Settings) {
+			running[fmt.Sprintf("%s (node %d)", node.Machine, node.ID)] = response.Settings
+		}
+	}
+	return running
+}
+
 // settingsSurvey holds the machines that have a node without the shared settings.
 type settingsSurvey struct {
 	// The supervisors of pending have not passed the document on yet.
 	outdated, pending, silent []string
+	// failed have gateways that do not start with the settings, and gatewayErr describes the last.
+	failed     []string
+	gatewayErr error
 }
 
 func surveySettings(ctx context.Context, client *adminclient.Client, machines []string) (s settingsSurvey) {
@@ -70,9 +94,43 @@ func surveySettings(ctx context.Context, client *adminclient.Client, machines []
 			s.pending = append(s.pending, name)
 		case isOutdated:
 			s.outdated = append(s.outdated, name)
+		case shared["gateway_port"] != "" && len(client.GetCluster().GetMachineNodes(name)) > 0:
+			s.surveyGateway(ctx, client, name)
 		}
 	}
 	return s
+}
+
+func (s *settingsSurvey) surveyGateway(ctx context.Context, client *adminclient.Client, name string) {
+	switch status, _ := client.GetGatewayStatus(ctx, name); { // A firewall may admit the machines only to the admin ports.
+	case status == nil:
+	case status.IsUpdating:
+		s.pending = append(s.pending, name)
+	case status.UpdateError != "":
+		s.failed, s.gatewayErr = append(s.failed, name), fmt.Errorf("the new gateway of machine %s %w: %s", name, errGatewayFailed, status.UpdateError)
+	}
+}
+
+// restartOutdatedMachines sets no restart marks, because the nodes' settings show the progress. It records each restart
+// in the plan, because that of the group's leader passes the plan to another reconciler.
+func (o *Operator) restartOutdatedMachines(ctx context.Context, run *reconciler.Run, names []string) error {
+	nodes, err := o.listRestartedNodes(names)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if len(slices.DeleteFunc(slices.Clone(run.GetPlan().Machines), func(other string) bool { return other != name })) >= maxSettingsRestartCount {
+			return fmt.Errorf("machine %s %w: compare its cluster file with leasekv setting list", name, errSettingsIgnored)
+		}
+		if err := o.restartMachine(ctx, name, adminapi.RestartMark{}, o.listGroupInstanceIDs(ctx, name)); err != nil {
+			return err
+		}
+		restarted := append(slices.Clone(run.GetPlan().Machines), name)
+		if err := run.UpdatePlan(ctx, func(_ *configuration.Document, plan *configuration.Plan) { plan.Machines = restarted }); err != nil {
+			return err
+		}
+	}
+	return o.finishRestart(ctx, nodes)
 }
 
 // executeSettings returns once every node runs with the shared settings, or the plan is cancelled.
@@ -82,7 +140,7 @@ func executeSettings(ctx context.Context, run *reconciler.Run) error {
 	progressTime := time.Now()
 	for machines := run.GetClient().GetCluster().GetMachineNames(); len(machines) > 0 && planContext.Err() == nil; {
 		s := surveySettings(planContext, run.GetClient(), machines)
-		machines = slices.Concat(s.outdated, s.pending, s.silent)
+		machines = slices.Concat(s.outdated, s.pending, s.failed, s.silent)
 		var err error
 		switch o := newPlanOperator(ctx, run, run.GetClient()); {
 		case len(s.pending) > 0:
@@ -94,12 +152,10 @@ func executeSettings(ctx context.Context, run *reconciler.Run) error {
 					plan.StepCount += len(o.GetCluster().GetMachineNodes(name))
 				}
 			})
-			if err = o.RestartMachines(planContext, s.outdated); errors.Is(err, errNoRedundancy) {
-				return run.UpdatePlan(ctx, func(_ *configuration.Document, plan *configuration.Plan) {
-					plan.Error = fmt.Sprintf("the settings are stored, and take effect at the next start of each machine: %v", err)
-				})
-			}
-		case len(s.silent) > 0 && time.Since(progressTime) < deferralDelay:
+			err = o.restartOutdatedMachines(planContext, run, s.outdated)
+		case len(s.failed) > 0 && time.Since(progressTime) >= deferralDelay: // Until then, the port may be that of another former gateway.
+			err = s.gatewayErr
+		case len(s.failed)+len(s.silent) > 0 && time.Since(progressTime) < deferralDelay:
 			clock.SleepUntilDone(planContext, settingsPollInterval)
 		case len(s.silent) > 0 && !run.GetPlan().IsDeferred:
 			err = run.UpdatePlan(planContext, func(_ *configuration.Document, plan *configuration.Plan) {
@@ -111,6 +167,11 @@ func executeSettings(ctx context.Context, run *reconciler.Run) error {
 		}
 		if len(s.outdated) > 0 {
 			progressTime = time.Now()
+		}
+		if errors.Is(err, errNoRedundancy) || errors.Is(err, errGatewayFailed) || errors.Is(err, errSettingsIgnored) {
+			return run.UpdatePlan(ctx, func(_ *configuration.Document, plan *configuration.Plan) {
+				plan.Error = fmt.Sprintf("the settings are stored, and take effect at the next start of each machine: %v", err)
+			})
 		}
 		if err != nil && planContext.Err() == nil {
 			return err

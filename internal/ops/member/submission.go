@@ -9,10 +9,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
-// reserveResources keeps the plan from choosing the IDs and ports of the group and of running plans.
+// reserveResources keeps the plan from choosing the IDs and ports of the group and of running plans, and the machines that those empty.
 func (p *Plan) reserveResources(document *configuration.Document) {
 	p.lastNodeID = max(p.lastNodeID, document.LastNodeID)
 	p.reservePorts(document.ListPossibleNodes())
+	for _, plan := range document.ListRunningPlans() {
+		if isEmptying(plan) {
+			p.retiringMachines = append(p.retiringMachines, plan.EmptiedMachine)
+		}
+	}
 }
 
 // findRepeatedPlan returns the running plan that command has made, or nil.
@@ -49,6 +54,9 @@ func (p *Plan) addToDocument(document *configuration.Document, steps [][]step, s
 	} else if awaitedIDs, err = p.fillMemberChanges(document, steps, &stored); err != nil {
 		return nil, err
 	}
+	if err := checkRunningPlans(document, &stored); err != nil {
+		return nil, fmt.Errorf("refused, and nothing was changed: %w", err)
+	}
 	if len(stored.Changes) > 0 || stored.Kind == configuration.KindMembers && document.PlanGroupChange(func(string) bool { return true }, stored.BasePort) != nil {
 		awaitedIDs = slices.Insert(awaitedIDs, 0, document.AddPlan(stored).ID)
 	}
@@ -82,14 +90,17 @@ func (p *Plan) fillDrain(document *configuration.Document, steps [][]step, store
 
 // fillMemberChanges leaves a shard to the plan that changes it already, unless this one needs other members there.
 func (p *Plan) fillMemberChanges(document *configuration.Document, steps [][]step, stored *configuration.Plan) (awaitedIDs []uint64, err error) {
-	stored.Kind = configuration.KindMembers
+	stored.Kind, stored.EmptiedMachine, stored.RefusesZoneRisk = configuration.KindMembers, p.emptiedMachine, !p.AcceptsZoneRisk
 	reserved := Plan{usedPorts: map[endpoint]bool{}}
 	reserved.reserveResources(document)
 	for shard := range steps {
+		current, target := *document.FindLayout(shard), p.targets[shard]
+		if topology.HasMachine(current.Nodes, p.emptiedMachine) && current.Revision.Number > p.cluster.Revisions[shard].Number && !topology.HasMachine(p.cluster.GetShardNodes(shard), p.emptiedMachine) {
+			return nil, fmt.Errorf("shard %d: %w", shard, errPlanOutdated)
+		}
 		if len(steps[shard]) == 0 {
 			continue
 		}
-		current, target := *document.FindLayout(shard), p.targets[shard]
 		change := configuration.Change{Shard: shard, PreferredLeader: target.PreferredLeader}
 		if planned := p.cluster.GetLayout(shard); !configuration.HasReached(planned, target) {
 			for _, nodes := range append(p.intermediateNodes[shard], target.Nodes) {

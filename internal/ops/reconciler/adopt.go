@@ -53,7 +53,13 @@ func AdoptCluster(ctx context.Context, client *adminclient.Client, options Adopt
 			return nil, err
 		}
 	}
-	return s.startGroup(ctx, document, options.OnOffered)
+	store, err := s.startGroup(ctx, document, options.OnOffered)
+	if errors.Is(err, adminclient.ErrMachineBound) { // An earlier group had this epoch, and every machine has lost its directory.
+		if document, err = s.startEpoch(document); err == nil {
+			return s.startGroup(ctx, document, options.OnOffered)
+		}
+	}
+	return store, err
 }
 
 // checkSupport requires a response of every node, because a silent machine may hold a document.
@@ -153,7 +159,9 @@ func (s survey) startGroup(ctx context.Context, document *configuration.Document
 	}
 	err = adminclient.RetryUntilSuccess(ctx, func() error {
 		if store.ConfirmDocument(ctx) != nil && store.GetClient().GetDocument().Revision.Index == 0 {
-			if _, err := store.GetClient().GetGroupClient().InitializeCluster(ctx); err != nil {
+			if _, err := store.GetClient().GetGroupClient().InitializeCluster(ctx); errors.Is(err, adminclient.ErrMachineBound) {
+				return adminclient.MarkPermanent(err)
+			} else if err != nil {
 				return err
 			}
 		}

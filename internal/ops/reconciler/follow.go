@@ -43,7 +43,7 @@ func FollowPlan(ctx context.Context, store *adminclient.DocumentStore, id uint64
 		switch lineCount = plan.LineCount; {
 		case plan.HasEnded && plan.IsCancelled:
 			return fmt.Errorf("plan %d %w", id, ErrCancelled)
-		case plan.HasEnded && plan.Error != "":
+		case (plan.HasEnded || plan.IsDeferred && !plan.IsCancelled) && plan.Error != "":
 			return fmt.Errorf("plan %d %w: %s", id, ErrAbandoned, plan.Error)
 		case plan.HasEnded || plan.IsDeferred && !plan.IsCancelled:
 			return nil

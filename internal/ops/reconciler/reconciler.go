@@ -47,6 +47,7 @@ func (r *Reconciler) RunPlans(ctx context.Context) {
 	r.edits = make(chan pendingEdit)
 	goroutines.Go(func() { r.storeEdits(ctx) })
 	goroutines.Go(func() { r.observeShards(ctx) })
+	goroutines.Go(func() { r.observeAddresses(ctx) })
 	for lastStartedID := uint64(0); ctx.Err() == nil; {
 		document, changed := r.Store.WatchDocument()
 		for _, plan := range document.ListRunningPlans() {

@@ -110,15 +110,23 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 	}
 	var mutex sync.Mutex
 	newest, leaderMachine, hasLeader, hasOtherIncarnation := known, "", false, false
+	// A newer document does not wait for a silent machine.
+	remoteContext, cancelRemote := context.WithCancel(ctx)
+	defer cancelRemote()
 	pollErr := adminclient.ForEachNode(nodes, func(node topology.Node) error {
-		report, err := client.FetchNewerDocument(ctx, node, known.GetRevision())
+		isOwn, nodeContext := s.machineName == "" || s.machineName == node.Machine, ctx
+		if !isOwn {
+			nodeContext = remoteContext
+		}
+		report, err := client.FetchNewerDocument(nodeContext, node, known.GetRevision())
 		mutex.Lock()
 		defer mutex.Unlock()
 		// Only an operator's command can have offered a document to an empty node of a machine without an incarnation.
-		isOwn, incarnation := s.machineName == "" || s.machineName == node.Machine, client.GetCluster().Incarnation
+		incarnation := client.GetCluster().Incarnation
 		isOffered := isOwn && known == nil && incarnation == 0 && report.Incarnation == nil
 		if newest.GetRevision().IsBefore(report.Document.GetRevision()) && (report.Document.Incarnation == incarnation || isOffered) {
 			newest = report.Document
+			cancelRemote()
 		}
 		if report.HasLeader {
 			hasLeader = true

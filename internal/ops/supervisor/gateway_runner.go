@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -126,27 +127,42 @@ func (r *gatewayRunner) updateProcess(ctx context.Context) error {
 	if err != nil || r.process != nil && r.process.inputs == inputs {
 		return err
 	}
-	if previous := r.process; previous != nil && previous.inputs.listenAddress != inputs.listenAddress {
-		stopProcess(previous.Process, shutdownTimeout)
+	var isHeld bool
+	r.runLocked(func() { isHeld = r.faults.IsHeld })
+	previous := r.process
+	if previous != nil && previous.inputs.listenAddress == inputs.listenAddress {
+		previous = nil // It hands over, and exits by itself.
+	} else if previous != nil && (inputs.address == "" || isHeld || parsePort(previous.inputs.address) == parsePort(inputs.address)) {
+		stopProcess(previous.Process, shutdownTimeout) // On another listen_host, it may occupy the port.
 		<-previous.hasExited
-		r.runLocked(func() { r.process = nil })
+		r.runLocked(func() { r.process, previous = nil, nil })
 	}
 	if err := r.supervisor.gateways.stopInheritedGateways(inputs.listenAddress); err != nil {
 		r.supervisor.Logger.Warn("cannot stop the previous gateway", "cause", err)
 	}
-	var isHeld bool
-	if r.runLocked(func() { r.address, isHeld = inputs.address, r.faults.IsHeld }); inputs.address == "" || isHeld {
+	if previous == nil {
+		r.runLocked(func() { r.address = inputs.address })
+	}
+	if inputs.address == "" || isHeld {
 		return nil
 	}
 	process, err := r.supervisor.startGatewayProcess(ctx, r.machineName, inputs)
 	if err == nil {
+		if previous != nil {
+			stopProcess(previous.Process, shutdownTimeout)
+		}
 		go r.killIfStalled(ctx, process)
 		r.runLocked(func() {
-			r.process, r.exitErr = process, nil
+			r.process, r.exitErr, r.address = process, nil, inputs.address
 			r.applyFaults(r.faults.IsHeld)
 		})
 	}
 	return err
+}
+
+func parsePort(address string) string {
+	_, port, _ := net.SplitHostPort(address) // It is empty without an address.
+	return port
 }
 
 // getStatus returns nil without gateway_port.

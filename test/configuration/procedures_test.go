@@ -1,0 +1,106 @@
+package configuration
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+)
+
+func (c *cluster) stopMachines(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, c.supervisors[name].Stop())
+	}
+}
+
+func TestGroupMovesAfterAnEditOfTheHosts(t *testing.T) {
+	c := startCluster(t)
+	c.stopMachines(firstMachines...)
+	c.editClusterFiles(`127\.0\.0\.1`, "127.0.0.2")
+	c.startMachines("m1", "m2", "m3", "m4")
+	seed := c.getClient().GetCluster().Nodes[0].GetClientAddress()
+	testcluster.WaitUntil(t, func() error {
+		_, err := testcluster.RunCommand(t, "status", "--seeds", seed)
+		return err
+	})
+	c.requireSuccess("member", "move", "--from=m1", "m4=127.0.0.2")
+	c.requireRestartableGroup("m2", "m3", "m4")
+}
+
+func TestOccupiedGatewayPortFailsTheCommandAndStopsNoGateway(t *testing.T) {
+	c := startCluster(t)
+	previous, port := c.getClient().GetCluster(), testcluster.ReservePorts(t, 1)
+	previousAddress, _ := previous.FindGatewayAddress("m1")
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	require.NoError(t, err)
+	defer listener.Close()
+	change := []string{"setting", "set", fmt.Sprint("gateway_port=", port)}
+	assert.Contains(t, c.requireFailure(change...), "the new gateway of machine m1 does not start")
+	assert.Equal(t, "PONG", c.sendCommand(previousAddress, "", "PING"))
+	assert.Regexp(t, fmt.Sprintf(`gateway_port +%d +outdated on m1\n`, previous.GatewayPort), c.requireSuccess("setting", "list"))
+
+	require.NoError(t, listener.Close())
+	c.waitForReply("PONG", listener.Addr().String(), "", "PING")
+	c.waitForReply("connection refused", previousAddress, "", "PING")
+	c.requireSuccess(change...)
+}
+
+func TestAdoptReplacesAGroupWhoseDirectoriesWereMovedAway(t *testing.T) {
+	c := startCluster(t)
+	c.removePath("configuration", firstMachines...)
+	c.startMachines(firstMachines...)
+	c.waitForOutput("the configuration group runs on m1, m2, m3", "adopt")
+	c.requireRestartableGroup(firstMachines...)
+}
+
+func TestGroupReturnsWithTheDirectoriesFromBeforeARestore(t *testing.T) {
+	c := startCluster(t)
+	c.requireSuccess("backup", "--output", c.getPath("backup"))
+	c.copyFile("operator/cluster.toml", "earlier.toml")
+	c.stopMachines(firstMachines...)
+	for _, name := range firstMachines {
+		require.NoError(t, os.Rename(c.getPath(name), c.getPath(name+".saved")))
+	}
+	c.startMachines(firstMachines...)
+	c.requireSuccess("restore", "--input", c.getPath("backup"))
+	c.removePath("", firstMachines...)
+	for _, name := range firstMachines {
+		require.NoError(t, os.Rename(c.getPath(name+".saved"), c.getPath(name)))
+		testcluster.RequireSuccess(t, "machine", "reset", "--config", c.getPath("first/cluster.toml"), "--name", name, "--data-dir", c.getPath(name))
+	}
+	c.copyFile("earlier.toml", "operator/cluster.toml")
+	c.requireRestartableGroup(firstMachines...)
+}
+
+func TestRestartAfterAChangeOfSettingsSkipsNoNode(t *testing.T) {
+	c := startCluster(t)
+	// The restart of the group's leader passes the plan to a reconciler that has fewer machines left.
+	group := c.openStore().GetClient().GetGroupClient()
+	testcluster.WaitUntil(t, func() error {
+		if leader := c.waitForGroupLeader(); leader.Machine == "m1" {
+			return errors.Join(errors.New("m1 leads the group"), killGroupNode(t.Context(), group, leader))
+		}
+		return nil
+	})
+	c.requireSuccess("setting", "set", "request_timeout=3s")
+	c.requireNewProcesses(c.getClient().GetCluster().Nodes, func() { c.requireSuccess("restart", "--all") })
+}
+
+func TestCorrectedZoneCancelsAMoveThatWaitsForItsLearner(t *testing.T) {
+	c := startCluster(t)
+	c.requireSuccess("member", "zone", "m1@a", "m2@b", "m3@c")
+	move := testcluster.StartCommand(t, c.addFile([]string{"member", "move", "--from=m3", "m4=127.0.0.1@d"})...)
+	testcluster.WaitForOutput(t, move, "shard 0: add learner")
+	testcluster.WaitForOutput(t, move, "shard 1: add learner")
+	testcluster.WaitForOutput(t, move, "shard 2: add learner")
+	testcluster.StartCommand(t, c.addFile([]string{"member", "zone", "m4@a"})...)
+	require.Error(t, move.WaitForExit(testcluster.NewContext(t)))
+	assert.Contains(t, move.GetOutput(), "cancelled, because the zones have changed")
+	c.requireMachines(firstMachines...)
+}
