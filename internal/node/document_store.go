@@ -68,11 +68,20 @@ func (h *documentHolder) StoreDocument(ctx context.Context, request adminapi.Doc
 		return err
 	}
 	stored, err := h.readStoredDocument(ctx, false)
-	if err == nil {
-		err = h.checkSuccessor(stored, next)
-	}
 	if err != nil {
 		return err
+	}
+	previous := &configuration.Document{Revision: configuration.Revision{Epoch: h.node.options.Document.Revision.Epoch}}
+	if stored.encoded != nil {
+		if previous, err = configuration.DecodeDocument(stored.encoded); err != nil {
+			return err
+		}
+	}
+	if err := h.checkSuccessor(previous, next); err != nil {
+		return err
+	}
+	if next.RestoreDroppedFields(previous) {
+		request.Document = configuration.EncodeDocument(next)
 	}
 	command := kv.Command{Op: kv.OpSet, Keys: [][]byte{documentKey}, Values: [][]byte{request.Document}, Condition: kv.ConditionIfAbsent}
 	if stored.encoded != nil {
@@ -91,13 +100,7 @@ func (h *documentHolder) StoreDocument(ctx context.Context, request adminapi.Doc
 	})
 }
 
-func (h *documentHolder) checkSuccessor(stored storedDocument, next *configuration.Document) (err error) {
-	previous := &configuration.Document{Revision: configuration.Revision{Epoch: h.node.options.Document.Revision.Epoch}}
-	if stored.encoded != nil {
-		if previous, err = configuration.DecodeDocument(stored.encoded); err != nil {
-			return err
-		}
-	}
+func (h *documentHolder) checkSuccessor(previous, next *configuration.Document) error {
 	if held := h.getHeld().revision; previous.Revision.IsBefore(held) {
 		return fmt.Errorf("the node stores revision %v, but has seen revision %v; if that lasts, see leasekv recover", previous.Revision, held)
 	}

@@ -4,6 +4,8 @@
 
 **Cause.** Such a gateway has its own user's role on the nodes, and only `admin` had both writes and the feed.
 
-**Fix.** The role `gateway` has both. Giving `read-write` the feed instead would widen the access of existing users. A command stores the role only after the upgrade, because an earlier release would ignore all of the users.
+**Fix.** The role `gateway` has both. Giving `read-write` the feed instead would widen the access of existing users. The file stores it as `read-write` with two fixed rules, which 0.4.0 reads and writes unchanged.
 
-**Test.** `TestApplicationGatewayServesTheFeed`.
+A first version stored the name of the role once the shards were upgraded. A model tester showed that supervisors and gateways of 0.4.0 then ignored all of the cluster's users, and readmitted removed ones.
+
+**Test.** `TestApplicationGatewayServesTheFeed`, `TestGatewayRoleIsStoredWithTheRolesOfEarlierReleases`.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
 func (c *cluster) stopMachines(names ...string) {
@@ -103,4 +105,30 @@ func TestCorrectedZoneCancelsAMoveThatWaitsForItsLearner(t *testing.T) {
 	require.Error(t, move.WaitForExit(testcluster.NewContext(t)))
 	assert.Contains(t, move.GetOutput(), "cancelled, because the zones have changed")
 	c.requireMachines(firstMachines...)
+}
+
+func TestGroupKeepsTheFieldsThatAnEarlierReleaseDrops(t *testing.T) {
+	c := startCluster(t)
+	expected := []kv.FeedID{{History: 1, Number: 7}}
+	for _, feedEnds := range [][]kv.FeedID{expected, nil} {
+		require.NoError(t, c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
+			document.FeedEnds, document.LastPlanID = feedEnds, uint64(10-len(feedEnds))
+			return nil
+		}))
+	}
+	actual := c.openStore().GetClient().GetDocument()
+	require.EqualValues(t, 10, actual.LastPlanID)
+	require.Equal(t, expected, actual.FeedEnds)
+}
+
+func TestGroupLeavesTheMachinesThatAShrinkEmpties(t *testing.T) {
+	c := startCluster(t)
+	c.startMachines("m4")
+	replaced := c.getClient().GetCluster().GetMachineNodes("m1")
+	for _, node := range replaced[:2] {
+		c.requireSuccess("member", "replace", fmt.Sprint("--node=", node.ID), "m4=127.0.0.1")
+	}
+	c.requireSuccess("shard", "resize", "2", "--retire-after=1s")
+	c.waitForOutput(`done +\d+/\d+ +shard resize`, "plan", "list")
+	c.requireMachines("m2", "m3", "m4")
 }

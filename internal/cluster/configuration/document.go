@@ -186,6 +186,19 @@ func CheckSuccessor(stored Revision, next *Document) error {
 	return nil
 }
 
+// RestoreDroppedFields copies from previous what a writer of release 0.4.0 omits, and no other writer removes. It reports whether d has changed.
+func (d *Document) RestoreDroppedFields(previous *Document) (hasChanged bool) {
+	if len(d.FeedEnds) == 0 && len(previous.FeedEnds) > 0 {
+		d.FeedEnds, hasChanged = previous.FeedEnds, true
+	}
+	for _, earlier := range previous.Plans {
+		if plan := d.FindPlan(earlier.ID); plan != nil && (plan.EmptiedMachine != earlier.EmptiedMachine || plan.RefusesZoneRisk != earlier.RefusesZoneRisk) {
+			plan.EmptiedMachine, plan.RefusesZoneRisk, hasChanged = earlier.EmptiedMachine, earlier.RefusesZoneRisk, true
+		}
+	}
+	return hasChanged
+}
+
 // Validate returns an error unless the other methods can use d, and each slot has one owner.
 func (d *Document) Validate() error {
 	var ranges slot.Set

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security/securitytest"
 )
 
 func TestAuthorityRotationIncludesGateways(t *testing.T) {
@@ -39,4 +40,17 @@ func TestAuthorityRotationIncludesGateways(t *testing.T) {
 		_, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
 		require.NoError(t, err, host)
 	}
+}
+
+func TestGatewayRoleIsStoredWithTheRolesOfEarlierReleases(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "cards", "m1")
+	require.NoError(t, directory.AddUser("sidecar", security.RoleGateway))
+	require.Contains(t, string(readFile(t, directory.GetUsersFile())), "name = \"sidecar\"\nrole = \"read-write\"\n")
+	users, err := directory.ReadUsers()
+	require.NoError(t, err)
+	actual := users.ListUsers()[1]
+	require.Equal(t, security.User{Name: "sidecar", Role: security.RoleGateway, SecretHashes: actual.SecretHashes}, actual)
+	rules, err := security.ParseRules([]string{"@read"})
+	require.NoError(t, err)
+	require.ErrorContains(t, directory.EditUsers(security.NewRulesChange("sidecar", rules)), "cannot have rules and the role gateway")
 }

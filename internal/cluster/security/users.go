@@ -77,6 +77,10 @@ func (u *Users) ListUsers() []User {
 	return users
 }
 
+// gatewayRules with RoleReadWrite are the stored form of RoleGateway. Release 0.4.0 reads and writes that form, whereas
+// an unknown role would make it ignore the cluster's users, and readmit those of its own file.
+var gatewayRules = []string{"@read,@write", "@feed=role:gateway"}
+
 type usersFile struct {
 	FormatVersion int    `toml:"format_version"`
 	Revision      uint64 `toml:"revision"`
@@ -134,7 +138,9 @@ func (u *Users) addParsedUser(name, roleName string, ruleTexts, hashes []string)
 	if err := errors.Join(checkName("user", name), err, rulesErr); err != nil {
 		return err
 	}
-	if ruleTexts != nil && rules == nil {
+	if role == RoleReadWrite && slices.Equal(ruleTexts, gatewayRules) {
+		role, rules = RoleGateway, nil
+	} else if ruleTexts != nil && rules == nil {
 		return errors.New("allow is empty: omit it to allow all commands of the role")
 	}
 	if _, found := u.byName[name]; found {
@@ -165,6 +171,8 @@ func (u *Users) validateUsers() error {
 	for _, user := range u.byName {
 		if user.Role == RoleAdmin && user.Rules != nil {
 			return fmt.Errorf("user %q cannot have rules and the role %s, with which it could remove them", user.Name, RoleAdmin)
+		} else if user.Role == RoleGateway && user.Rules != nil {
+			return fmt.Errorf("user %q cannot have rules and the role %s: give the rules to the users of its clients", user.Name, RoleGateway)
 		}
 	}
 	// The reserve is for the revision.
@@ -182,11 +190,15 @@ func (u *Users) Format() []byte {
 		data = fmt.Appendf(data, "revision = %d\n", u.revision)
 	}
 	for _, user := range u.ListUsers() {
-		data = fmt.Appendf(data, "\n[[user]]\nname = %q\nrole = %q\n", user.Name, user.Role)
+		role, ruleTexts := user.Role, user.Rules.ListRules()
+		if role == RoleGateway {
+			role, ruleTexts = RoleReadWrite, gatewayRules
+		}
+		data = fmt.Appendf(data, "\n[[user]]\nname = %q\nrole = %q\n", user.Name, role)
 		// The rules precede the secrets, so that a partly copied file is invalid instead of unrestricted.
-		if user.Rules != nil {
+		if ruleTexts != nil {
 			data = append(data, "allow = [\n"...)
-			for _, rule := range user.Rules.ListRules() {
+			for _, rule := range ruleTexts {
 				data = fmt.Appendf(data, "  %q,\n", rule)
 			}
 			data = append(data, "]\n"...)

@@ -3,7 +3,6 @@ package adminclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // usersTimeout bounds the wait for running nodes, and then that for running gateways, to apply new users.
@@ -47,9 +45,6 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 		return nil, nil, err
 	}
 	if err := result.ApplyEdit(edit); err != nil {
-		return nil, nil, err
-	}
-	if err := store.GetClient().checkRoleSupport(ctx, result); err != nil {
 		return nil, nil, err
 	}
 	result.AdvanceRevision()
@@ -94,23 +89,6 @@ func (u usersConfirmation) checkResponse(machineName, digest string, err error) 
 		return errOtherUsers
 	}
 	return err
-}
-
-// checkRoleSupport refuses security.RoleGateway during an upgrade, because a machine of an earlier release would ignore all of users.
-func (c *Client) checkRoleSupport(ctx context.Context, users *security.Users) error {
-	hasRole := func(user security.User) bool { return user.Role == security.RoleGateway }
-	stored := security.SelectUsers(nil, c.document.Users)
-	if !slices.ContainsFunc(users.ListUsers(), hasRole) || stored != nil && slices.ContainsFunc(stored.ListUsers(), hasRole) {
-		return nil
-	}
-	for _, shard := range c.GetClusterStatus(ctx).Shards {
-		if !slices.ContainsFunc(shard.Members, func(member MemberStatus) bool {
-			return member.Status != nil && member.Status.Replica.FeatureVersion >= raft.FeatureVersionCorrections
-		}) {
-			return fmt.Errorf("the role %s needs release 0.5.0 on every machine, and shard %d has not raised its feature version", security.RoleGateway, shard.Shard)
-		}
-	}
-	return nil
 }
 
 // FindUsersInEffect requires a document. It prefers the operator's file to FetchSharedUsers only if it was edited later, and a node uses it.

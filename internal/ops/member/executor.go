@@ -44,7 +44,8 @@ func ExecuteChanges(ctx context.Context, run *reconciler.Run) error {
 	err := o.runLimited(ctx, len(plan.Changes), func(ctx context.Context, index int) error {
 		return changeExecutor{run, plan.Changes[index].Shard, listenHosts}.executeChange(ctx)
 	})
-	if err != nil || plan.Kind != configuration.KindMembers {
+	// The retirement of shards can empty machines too.
+	if err != nil || plan.Kind != configuration.KindMembers && plan.ShardCount >= plan.PreviousShardCount {
 		return err
 	}
 	return planGroupChange(ctx, run)

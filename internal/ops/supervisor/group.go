@@ -89,7 +89,12 @@ func (s *nodeSet) updateReconciler(ctx context.Context, machineName string) erro
 		return err
 	}
 	executors := member.ListExecutors()
-	executors[configuration.KindSlots] = reshard.ExecutePlan
+	executors[configuration.KindSlots] = func(ctx context.Context, run *reconciler.Run) error {
+		if err := reshard.ExecutePlan(ctx, run); err != nil || run.GetPlan().ShardCount >= run.GetPlan().PreviousShardCount {
+			return err
+		}
+		return member.ExecuteChanges(ctx, run)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	s.reconciler = &runningReconciler{machineName, document.GetGroupID(), store, stop}
 	s.group.Go(func() error {
