@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ func (p *pool) attemptCommand(ctx context.Context, timeout time.Duration, comman
 	default:
 		if c, err = p.connect(ctx, p.addresses[int(index)%len(p.addresses)]); err == nil {
 			err = p.prepareConnection(ctx, c, int(index))
+		}
+		if err != nil && p.isErrorReply(err) { // It is no answer to command, and may come from another server.
+			err = errors.New("the handshake failed: " + err.Error())
 		}
 	}
 	if err == nil {

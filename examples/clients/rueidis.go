@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/redis/rueidis"
 )
@@ -19,10 +20,11 @@ func NewRueidisStore(addresses []string) (Store, error) {
 }
 
 func connectRueidis(ctx context.Context, address string) (connection, error) {
+	deadline, _ := ctx.Deadline()
 	client, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: []string{address}, ForceSingleClient: true, PipelineMultiplex: -1, DisableCache: true, DisableRetry: true,
 		RingScaleEachConn: 2, ReadBufferEachConn: 4096, WriteBufferEachConn: 4096,
-		Dialer: net.Dialer{Timeout: minAttemptTimeout}, // It limits the handshake.
+		Dialer: net.Dialer{Timeout: max(time.Until(deadline), time.Millisecond)}, // It limits the handshake.
 		// After ctx has ended, the library cannot replace the socket by one without CLIENT DEADLINE.
 		DialCtxFn: func(context.Context, string, *net.Dialer, *tls.Config) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ type issuer struct {
 	hold                                            time.Duration
 	dailyLimit, dailySwipeCount, hourlyAttemptCount int64
 }
+
+var malformedPattern = regexp.MustCompile(`^(ERR|WRONGTYPE) `)
 
 type messageType struct {
 	handle                    func(*issuer, context.Context, *message) (answer string, err error)
@@ -63,8 +66,19 @@ func (s *issuer) answerMessage(m *message) (string, error) {
 		return "invalid: another message had this ID", nil
 	case errors.Is(err, client.ErrBadValue):
 		return "invalid: the amount is out of range", nil
+	case errors.Is(err, client.ErrNoVoid), errors.Is(err, client.ErrWrongKeys):
+		return "invalid: the message does not fit its target", nil
+	case isMalformed(err):
+		return fmt.Sprintf("invalid: %q", err), nil
 	}
 	return answer, err
+}
+
+// isMalformed reports whether the cluster has refused the arguments, as it would for every repeat.
+func isMalformed(err error) bool {
+	refusal, isReply := errors.AsType[*client.ServerError](err)
+	isFinal := isReply && errors.Is(err, client.ErrNotExecuted) && !errors.Is(err, client.ErrRetryTimeout)
+	return errors.Is(err, client.ErrInvalidArgument) || isFinal && malformedPattern.MatchString(refusal.Message) && !strings.Contains(refusal.Message, "feature version")
 }
 
 // setLimit opens a card or an account, or changes its limit while payments continue.
@@ -98,6 +112,13 @@ func (s *issuer) authorizePayment(ctx context.Context, m *message) (string, erro
 	switch {
 	case errors.Is(err, client.ErrNoHold):
 		return "declined: the hold is not open", nil
+	case errors.Is(err, client.ErrIDConflict):
+		// The flags are arguments too, so this may be a repeat after a restart with other limits.
+		outcome, outcomeErr := s.store.GetOutcome(ctx, m.getLimitKey(), m.ID)
+		if outcomeErr == nil && (outcome.Command != "authorize" || outcome.Amount != m.Amount && outcome.Amount != 0) {
+			return "", err
+		}
+		return fmt.Sprintf("reconcile: an authorization with this ID and other arguments is %s, with the amount %d", outcome.Status, outcome.Amount), outcomeErr
 	case result.IsApproved:
 		return fmt.Sprint("approved ", result.Amount), nil
 	case result.Reason == client.ReasonVoided:
@@ -125,14 +146,24 @@ func formatSettlement(settlement *client.Settlement) string {
 	return fmt.Sprintf("%s, settled %d, released %d", settlement.Status, settlement.Settled, settlement.Released)
 }
 
+// The freezes of a card are the fields of one hash. An ended one leaves a key, so that its repeat cannot begin it again.
+const (
+	freezeScript   = `if redis.call('exists', KEYS[2]) == 0 then redis.call('hset', KEYS[1], ARGV[1], 1) end`
+	unfreezeScript = `redis.call('hdel', KEYS[1], ARGV[1]) redis.call('set', KEYS[2], 1, 'ex', ARGV[2])`
+)
+
 func (s *issuer) freezeCard(ctx context.Context, m *message) (string, error) {
-	_, err := s.store.SetWithOptions(ctx, m.getFreezeKey(), []byte(m.ID), client.SetOptions{RequestID: m.ID})
-	return "done", err
+	return s.changeFreeze(ctx, m, freezeScript, m.ID)
 }
 
-// unfreezeCard ends only the freeze that m names, so a repeat cannot end a later one.
+// unfreezeCard ends only the freeze that m names.
 func (s *issuer) unfreezeCard(ctx context.Context, m *message) (string, error) {
-	_, err := s.store.DeleteIfEqual(ctx, m.getFreezeKey(), []byte(m.TargetID))
+	return s.changeFreeze(ctx, m, unfreezeScript, m.TargetID)
+}
+
+func (s *issuer) changeFreeze(ctx context.Context, m *message, script, freezeID string) (string, error) {
+	endedKey := m.getFreezeKey() + ":ended:" + freezeID
+	_, err := s.store.Execute(ctx, "EVAL", script, "2", m.getFreezeKey(), endedKey, freezeID, fmt.Sprint((2 * maxMessageAge).Seconds()))
 	return "done", err
 }
 

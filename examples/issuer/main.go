@@ -1,13 +1,14 @@
 // Issuer is a card issuer's service, modelled as in docs/spending-limits.md. It reads one JSON message from each
 // line of its input, and prints one answer for each:
 //
-//	sed "s/NOW/$(date -u +%FT%TZ)/" examples/issuer/messages.jsonl | go run ./examples/issuer
+//	sed "s/NOW/$(date -u +%FT%TZ)/g" examples/issuer/messages.jsonl | go run ./examples/issuer
 //
 // It has no state of its own, so it may be killed at any time. The sender then repeats the unanswered
 // message, or sends a reversal if that was an authorization.
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,14 +50,16 @@ func (s *issuer) serveMessages(addresses []string, input io.Reader, output io.Wr
 		return err
 	}
 	defer s.store.Close()
-	decoder := json.NewDecoder(input)
-	decoder.DisallowUnknownFields()
-	for {
+	lines := bufio.NewScanner(input)
+	for lines.Scan() {
 		var m message
+		decoder := json.NewDecoder(strings.NewReader(lines.Text()))
+		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&m); errors.Is(err, io.EOF) {
-			return nil
+			continue
 		} else if err != nil {
-			return fmt.Errorf("read a message: %w", err)
+			fmt.Fprintf(output, "%q: invalid: %q\n", m.ID, err)
+			continue
 		}
 		answer, err := s.answerMessage(&m)
 		if err != nil {
@@ -64,4 +67,5 @@ func (s *issuer) serveMessages(addresses []string, input io.Reader, output io.Wr
 		}
 		fmt.Fprintf(output, "%q: %s\n", m.ID, answer)
 	}
+	return lines.Err()
 }

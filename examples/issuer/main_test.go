@@ -1,7 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -59,5 +62,50 @@ func TestRepeatedMessagesGetTheSameAnswers(t *testing.T) {
 		service := issuer{hold: time.Hour, dailyLimit: 50_000, dailySwipeCount: 20, hourlyAttemptCount: 7}
 		require.NoError(t, service.serveMessages(addresses, strings.NewReader(times.Replace(string(messages)+badMessages)), &actual))
 		require.Equal(t, times.Replace(expectedAnswers), actual.String())
+	}
+}
+
+func TestDocumentedCommandAnswersEveryMessage(t *testing.T) {
+	addresses := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses()
+	source, err := os.ReadFile("main.go")
+	require.NoError(t, err)
+	command := exec.Command("sh", "-c", string(regexp.MustCompile(`sed .*issuer`).Find(source))+" -addresses "+addresses[0])
+	command.Dir = "../.."
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), `"s2": limit 100000`)
+	require.NotContains(t, string(output), "invalid")
+}
+
+func TestAnswersAfterOverlappingFreezesRefusalsAndChangedLimits(t *testing.T) {
+	addresses, now := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses(), time.Now().UTC()
+	yesterday := now.AddDate(0, 0, -1).Format(time.RFC3339)
+	for index, step := range []struct{ messageType, id, fields, expected string }{
+		{"set-limit", "l1", `"card": "", "amount": 9000`, "available"},
+		{"set-limit", "l2", `"amount": 9000`, "available"},
+		{"authorize", "order", `"amount": 900`, "approved 900"},
+		{"authorize", "order", `"amount": 900`, "reconcile: an authorization with this ID and other arguments is held, with the amount 900"},
+		{"capture", "parcel", `"amount": 300, "target_id": "order", "has_more": true`, "held"},
+		{"credit", "refund", `"amount": 100`, "available"},
+		{"reverse", "r1", `"target_id": "refund"`, "invalid"},
+		{"reverse", "r2", `"target_id": "parcel"`, "invalid"},
+		{"reverse", "order", `"target_id": "order"`, "invalid"},
+		{"increment", "i1", `"amount": 1, "target_id": "order", "target_time": "` + yesterday + `"`, "invalid"},
+		{"authorize", "hold", `"amount": 1`, "invalid"},
+		{"authorize", "clock", `"time": "noon"`, "invalid"},
+		{"freeze", "fraud", `"amount": 0`, "done"},
+		{"freeze", "holder", `"amount": 0`, "done"},
+		{"unfreeze", "u1", `"target_id": "holder"`, "done"},
+		{"authorize", "a1", `"amount": 1`, "declined: blocked"},
+		{"unfreeze", "u2", `"target_id": "fraud"`, "done"},
+		{"freeze", "holder", `"amount": 0`, "done"},
+		{"authorize", "a2", `"amount": 1`, "approved 1"},
+	} {
+		var actual strings.Builder
+		// Each message meets a restarted service with another limit.
+		service := issuer{hold: time.Hour, dailyLimit: 50_000 + int64(index), dailySwipeCount: 20, hourlyAttemptCount: 20}
+		line := fmt.Sprintf(`{"type": %q, "id": %q, "time": %q, "account": "7", "card": "42", %s}`, step.messageType, step.id, now.Format(time.RFC3339), step.fields)
+		require.NoError(t, service.serveMessages(addresses, strings.NewReader(line), &actual), line)
+		require.Contains(t, actual.String(), ": "+step.expected, line)
 	}
 }

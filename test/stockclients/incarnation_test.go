@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -63,5 +64,36 @@ func TestRunningStoreDoesNotUseARestoredCopyAtMostOfItsAddresses(t *testing.T) {
 		beginOutage(t, nodes[2], nil)
 		requireApproval(t, s, 90)
 		requireRead(t, s)
+	})
+}
+
+func TestServerThatRefusesTheHandshakeIsNotUsed(t *testing.T) {
+	forEachLibrary(t, func(t *testing.T, entry library) {
+		nodes := startMockGateways(t, 2)
+		nodes[0].setScript(func(command []string) string {
+			if slices.Contains(command, "INCARNATION") {
+				return "-ERR unknown subcommand 'INCARNATION'\r\n"
+			} else if command[0] == "GET" {
+				return encodeBulk("stale")
+			}
+			return replyAsLeader
+		})
+		opened := entry.openOnMocks(t, mockIncarnation, nodes...)
+		for range 3 {
+			requireRead(t, opened)
+		}
+	})
+}
+
+func TestHandshakeMayTakeLongerThanTheFirstAttempt(t *testing.T) {
+	forEachLibrary(t, func(t *testing.T, entry library) {
+		node := startMockGateways(t, 1)[0]
+		node.setScript(func(command []string) string {
+			if command[0] == "HELLO" || slices.Contains(command, "INCARNATION") {
+				time.Sleep(600 * time.Millisecond)
+			}
+			return replyAsLeader
+		})
+		requireRead(t, entry.openOnMocks(t, mockIncarnation, node))
 	})
 }

@@ -46,6 +46,9 @@ export function openStore(addresses, incarnation, connect, ErrorReply) {
     const opening = connection.opening.then(async () => {
       verifyGateway(index, await connection.executeCommand(["CLIENT", "INCARNATION"]));
       await setDeadline(Number(await setDeadline(0)) + CONNECTION_LIFETIME_MS);
+    }).catch((cause) => {
+      // An error reply is no answer to the caller's command, and may come from another server.
+      throw new Error(`the handshake failed: ${cause.message}`, { cause });
     });
     return { ...connection, opening };
   }

@@ -1,6 +1,7 @@
 """Reads and debits card limits through gateways with redis-py."""
 
 import time
+from contextvars import ContextVar
 from typing import Any, NamedTuple, cast
 
 import redis
@@ -14,6 +15,8 @@ MIN_ATTEMPT_TIMEOUT_SECONDS = 0.5
 MAX_CALL_DURATION_SECONDS = 30
 CONNECTION_LIFETIME_MS = 25_000
 
+ATTEMPT_DEADLINE: ContextVar[float] = ContextVar("attempt_deadline")
+
 
 class Decision(NamedTuple):
     is_approved: bool
@@ -24,12 +27,32 @@ class UnknownOutcomeError(Exception):
     """The debit may have been applied. Repeating its request ID returns the outcome."""
 
 
+def get_remaining_seconds() -> float:
+    remaining_seconds = ATTEMPT_DEADLINE.get() - time.monotonic()
+    if remaining_seconds <= 0:
+        raise redis.TimeoutError("the timeout of the attempt has passed")
+    return remaining_seconds
+
+
+class AttemptConnection(redis.Connection):
+    """Applies one deadline to the dial, each reply of the handshake, and the command."""
+
+    def connect(self) -> None:
+        self.socket_connect_timeout = get_remaining_seconds()
+        super().connect()  # type: ignore[no-untyped-call]
+
+    def read_response(self, *arguments: Any, **options: Any) -> Any:
+        if not self.can_read(get_remaining_seconds()):  # type: ignore[no-untyped-call]
+            raise redis.TimeoutError("no reply within the timeout of the attempt")
+        return super().read_response(*arguments, **options)
+
+
 class LimitStore:
     """Takes the addresses of one or more gateways, and the incarnation of the cluster file. Threads may share it."""
 
     def __init__(self, addresses: list[tuple[str, int]], incarnation: str | None = None) -> None:
         options: dict[str, Any] = {"socket_timeout": MIN_ATTEMPT_TIMEOUT_SECONDS, "decode_responses": True, "redis_connect_func": self._prepare_connection}
-        self._pools = [redis.ConnectionPool(host=host, port=port, max_connections=10_000, **options) for host, port in addresses]
+        self._pools = [redis.ConnectionPool(AttemptConnection, host=host, port=port, max_connections=10_000, **options) for host, port in addresses]
         self._incarnation = incarnation
         self._stated_incarnations: dict[tuple[str, int], str] = {}
         self._address_count = len(set(addresses))
@@ -57,12 +80,15 @@ class LimitStore:
 
     def _prepare_connection(self, connection: Any) -> None:
         """CLIENT DEADLINE makes the gateway refuse a debit that the network has delayed."""
-        connection.on_connect()
-        connection.send_command("CLIENT", "INCARNATION")
-        self._verify_gateway((connection.host, connection.port), connection.read_response())
-        connection.send_command("CLIENT", "DEADLINE", 0)
-        connection.send_command("CLIENT", "DEADLINE", connection.read_response() + CONNECTION_LIFETIME_MS)
-        connection.read_response()
+        try:
+            connection.on_connect()
+            connection.send_command("CLIENT", "INCARNATION")
+            self._verify_gateway((connection.host, connection.port), connection.read_response())
+            connection.send_command("CLIENT", "DEADLINE", 0)
+            connection.send_command("CLIENT", "DEADLINE", connection.read_response() + CONNECTION_LIFETIME_MS)
+            connection.read_response()
+        except ResponseError as error:  # It is no answer to the caller's command, and may come from another server.
+            raise redis.ConnectionError(f"the handshake failed: {error}") from error
 
     def _verify_gateway(self, address: tuple[str, int], actual: str) -> None:
         """Pins the incarnation of a majority of the addresses, or of half if the others were silent."""
@@ -95,11 +121,10 @@ class LimitStore:
 
 
 def attempt_command(pool: redis.ConnectionPool, timeout_seconds: float, command: list[bytes]) -> Any:
+    ATTEMPT_DEADLINE.set(time.monotonic() + timeout_seconds)
     connection: Any = pool.get_connection()
     try:
         connection.send_command(*command)
-        if not connection.can_read(timeout_seconds):
-            raise redis.TimeoutError(f"no reply within {timeout_seconds:.3f} s")
         return connection.read_response()
     except BaseException:
         connection.disconnect()  # A late reply must not reach another call.
