@@ -42,6 +42,9 @@ Every machine must run leasekv machine of this release. Running adopt again resu
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), describeGroup(store.GetClient().GetDocument()))
+			if err := reassignAdoptedSlots(ctx, command.OutOrStdout(), store); err != nil {
+				return err
+			}
 			if client, err = location.loadClient(); err != nil {
 				return err
 			}

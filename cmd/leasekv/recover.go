@@ -77,8 +77,10 @@ type recoverCommand struct {
 func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.Client) error {
 	store, groupErr := adminclient.NewDocumentStore(client)
 	if groupErr != nil {
-		_, err := r.recoverShards(ctx, client, nil)
-		return err
+		if _, err := r.recoverShards(ctx, client, nil); err != nil {
+			return err
+		}
+		return checkSlotsWithoutGroup(ctx, client)
 	}
 	hasSlotTables := reshard.HasSlotTables(ctx, client)
 	if len(r.shards) == 0 || r.options.StartsEmpty || hasSlotTables {

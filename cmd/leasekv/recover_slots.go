@@ -25,6 +25,25 @@ func (r recoverCommand) recoverSlots(ctx context.Context, store *adminclient.Doc
 	return reassignSlots(ctx, r.output, store, r.options.StartsEmpty)
 }
 
+// checkSlotsWithoutGroup returns an error if a shard awaits a reassignment, which needs a configuration group.
+func checkSlotsWithoutGroup(ctx context.Context, client *adminclient.Client) error {
+	client, _ = client.DiscoverClient(ctx) // A recovery may have changed the members.
+	for _, shard := range client.GetClusterStatus(ctx).Shards {
+		if leader := shard.FindLeaderMember(); leader != nil && leader.Status.Conditions.AwaitsReassignment {
+			return fmt.Errorf("shard %d has its data, but serves no slot until the slots are reassigned: %w", shard.Shard, adminclient.ErrNoGroup)
+		}
+	}
+	return nil
+}
+
+// reassignAdoptedSlots finishes the recoveries and the moves that the cluster could not finish without a configuration group.
+func reassignAdoptedSlots(ctx context.Context, output io.Writer, store *adminclient.DocumentStore) error {
+	if document := store.GetClient().GetDocument(); document.LastMoveID == 0 || document.FindSlotPlan() != nil || reshard.FindReassignmentCause(ctx, store) == "" {
+		return nil
+	}
+	return reassignSlots(ctx, output, store, false)
+}
+
 func reassignSlots(ctx context.Context, output io.Writer, store *adminclient.DocumentStore, startsEmpty bool) error {
 	err := reshard.ReassignSlots(ctx, store, startsEmpty, func(line string) { fmt.Fprintln(output, line) })
 	if err == nil {

@@ -40,7 +40,7 @@ func (n *node) getConditions() adminapi.Conditions {
 	m := &n.meter.conditions
 	conditions := adminapi.Conditions{
 		Conditions: n.replica.GetConditions(), DiskLatency: min(m.diskLatencies[0], m.diskLatencies[1]),
-		MeanLoopLag: m.meanLoopLag, Locations: map[raft.NodeID]adminapi.Location{},
+		MeanLoopLag: m.meanLoopLag, Locations: map[raft.NodeID]adminapi.Location{}, AwaitsReassignment: n.slotTracker.awaitsReassignment(),
 	}
 	for _, member := range n.members.view.Load().GetShardNodes(n.self.Shard) {
 		conditions.Locations[member.ID] = adminapi.Location{Machine: member.Machine, Zone: member.Zone}

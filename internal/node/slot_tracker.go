@@ -81,6 +81,14 @@ func (t *slotTracker) readTable() {
 	}
 }
 
+// awaitsReassignment is true for a table with disabled slots, and for a log that lacks the table which the view records.
+func (t *slotTracker) awaitsReassignment() bool {
+	if shard := t.node.self.Shard; len(t.status.Runs) == 0 {
+		return shard < len(t.view.SlotVersions) && t.view.SlotVersions[shard] > 0
+	}
+	return len(t.status.ListSlots(kv.SlotDisabled)) > 0
+}
+
 func (t *slotTracker) listClaims() []slot.Claim {
 	claims := append(t.view.ListSlotClaims(), t.released)
 	for shard := range t.view.ShardCount {

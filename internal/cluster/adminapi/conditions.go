@@ -17,6 +17,8 @@ type Conditions struct {
 	DiskLatency time.Duration `json:"disk_latency_ns"`
 	// MeanLoopLag is a moving average over a few seconds.
 	MeanLoopLag time.Duration `json:"mean_loop_lag_ns"`
+	// AwaitsReassignment is true if the node's shard serves no slot until the slots are reassigned after a new epoch.
+	AwaitsReassignment bool `json:"awaits_reassignment,omitempty"`
 	// Locations lets the metrics of a node name the machine and the zone of each member.
 	Locations map[raft.NodeID]Location `json:"locations"`
 }

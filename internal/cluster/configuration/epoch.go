@@ -22,7 +22,7 @@ const (
 func NewDocument(cluster *topology.Cluster, users string) (*Document, error) {
 	d := &Document{
 		ClusterID: cluster.ID, Incarnation: cluster.Incarnation, Revision: Revision{Epoch: FirstEpoch},
-		Machines: slices.Clone(cluster.Machines), Users: users, LastShardID: cluster.ShardCount - 1,
+		Machines: slices.Clone(cluster.Machines), Users: users, LastShardID: cluster.ShardCount - 1, InitialShardCount: cluster.InitialShardCount,
 	}
 	slotMap := cluster.BuildSlotMap()
 	for shard := range cluster.ShardCount {

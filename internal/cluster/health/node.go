@@ -18,13 +18,13 @@ const memoryWarningPercent = 70
 // CanRead reports whether the node answers the reads of any client, as a leader or in place of one.
 // status is nil for a node that does not respond. A release without conditions is judged by its lease.
 func CanRead(status *adminapi.NodeStatus) bool {
-	return status != nil && (status.Conditions.CanConfirmReads || status.IsServing())
+	return status != nil && (status.Conditions.CanConfirmReads || status.IsServing()) && !status.Conditions.AwaitsReassignment
 }
 
 // CanWrite reports whether the node leads a caught-up majority, and accepts writes that add data.
 func CanWrite(status *adminapi.NodeStatus) bool {
 	return status != nil && status.IsServing() && ListVoters(status).CountToleratedFailures() >= 0 && !isAtMemoryLimit(status) &&
-		!status.Conditions.IsMemberOutOfMemory && !status.Replica.MachineMemory.IsRefusingWrites
+		!status.Conditions.IsMemberOutOfMemory && !status.Replica.MachineMemory.IsRefusingWrites && !status.Conditions.AwaitsReassignment
 }
 
 // CheckReady returns nil if a quorum can rely on the node as far as it knows, and otherwise the kind of its problem.
@@ -67,6 +67,9 @@ func listOwnProblems(status *adminapi.NodeStatus) (problems Problems) {
 	if id := status.Replica.ID; isLeader(status) {
 		if status.IsServing() && ListVoters(status).CountToleratedFailures() < 0 {
 			problems.AddProblem(NoCommitQuorum, id, "too few voters are caught up to commit the writes of leader %d")
+		}
+		if status.IsServing() && status.Conditions.AwaitsReassignment {
+			problems.AddProblem(SlotsDisabled, id, "leader %d serves no slot until a reassignment: run leasekv recover --force, or leasekv adopt if the cluster has no configuration group")
 		}
 		if isAtMemoryLimit(status) {
 			problems.AddProblem(MemoryLimit, id, "leader %d refuses writes that add data, because the shard is at memory_limit_mib")

@@ -43,6 +43,7 @@ const (
 	DiskSlow        Kind = "disk_slow"
 	SlowResponses   Kind = "slow_responses"
 	NoCommitQuorum  Kind = "no_commit_quorum"
+	SlotsDisabled   Kind = "slots_disabled"
 	MemoryLimit     Kind = "memory_limit"
 	MemoryNearLimit Kind = "memory_near_limit"
 
@@ -104,6 +105,7 @@ var definitions = []definition{
 	{NoLeader, ClassShard, true, nil},
 	{NoLease, ClassShard, true, nil},
 	{NoCommitQuorum, ClassShard, false, nil},
+	{SlotsDisabled, ClassShard, false, nil},
 	{MemoryLimit, ClassShard, false, []Kind{MemoryNearLimit}},
 	{MemoryNearLimit, ClassShard, false, nil},
 	{ConfigurationDown, ClassShard, false, nil},

@@ -66,8 +66,11 @@ func applyNodeSettings(ctx context.Context, client *adminclient.Client, node top
 			return fmt.Errorf("it has %s = %s instead of the backup's %s: run it under leasekv machine, or restart it with that value in its cluster file", key, actual, settings[key])
 		}
 	}
-	// The load needs a process that has read its directory.
-	_, err = client.GetInventory(ctx, node)
+	// A repeated stop request may have reached the new process.
+	status, err := client.GetStatus(ctx, node)
+	if err == nil && (status.IsStopping || status.IsLoading()) {
+		return errors.New("it is stopping or loading")
+	}
 	return err
 }
 

@@ -88,7 +88,9 @@ func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, sha
 	if err := b.chooseHistories(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
-	selectRestoredSlots(ctx, options.Client, shards, targets)
+	if err := selectRestoredSlots(ctx, options.Client, shards, targets); err != nil {
+		return err
+	}
 	b.NeedsReassignment = targets[shards[0]].needsSlotTable
 	options.Client = options.Client.WithIncarnation(targets[shards[0]].history.Origin)
 	client := options.Client

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -115,16 +116,25 @@ func (c *clusterCopy) completeManifest(ctx context.Context, selected []slot.Set)
 
 // selectRestoredSlots sets the slots of each of targets. In a cluster with slot tables, the first of shards also gets those
 // of which no other shard has a copy, as after a move that the configuration has not recorded.
-func selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) {
+func selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
 	slotMap, document := client.GetCluster().BuildSlotMap(), client.GetDocument()
-	needsSlotTable := document != nil && document.LastMoveID > 0 && document.Incarnation == targets[shards[0]].history.Origin
+	hasDocument := document != nil && document.Incarnation == targets[shards[0]].history.Origin
+	needsSlotTable := hasDocument && document.LastMoveID > 0
+	var reports []adminapi.SlotReport
+	if needsSlotTable || len(shards) < slotMap.CountShards() {
+		reports, _ = client.CollectSlotReports(ctx) // A shard without a leader is assumed to have its recorded slots.
+	}
+	// A document that release 0.4.0 has built in a second adoption knows no move.
+	needsSlotTable = needsSlotTable || slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return len(report.Runs) > 0 })
+	if needsSlotTable && !hasDocument {
+		return fmt.Errorf("slots have moved, so a restored shard needs a reassignment; nothing was modified: %w", adminclient.ErrNoGroup)
+	}
 	for _, shard := range shards {
 		targets[shard].slots, targets[shard].needsSlotTable = slotMap.GetSlots(shard), needsSlotTable
 	}
 	if !needsSlotTable {
-		return
+		return nil
 	}
-	reports, _ := client.CollectSlotReports(ctx) // A shard without a leader is assumed to have its recorded slots.
 	excluded := slot.NewFullSet().ComputeDifference(targets[shards[0]].slots)
 	orphaned := excluded
 	for shard, report := range reports {
@@ -135,4 +145,5 @@ func selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards
 		}
 	}
 	targets[shards[0]].slots = slot.NewFullSet().ComputeDifference(excluded.ComputeDifference(orphaned))
+	return nil
 }

@@ -1,0 +1,30 @@
+package reconciler
+
+import (
+	"context"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+)
+
+// recordSlotTables gives a first document the slots and the moves of an earlier group, which only the shards remember.
+func recordSlotTables(ctx context.Context, client *adminclient.Client, document *configuration.Document) error {
+	var reports []adminapi.SlotReport
+	if err := adminclient.RetryUntilSuccess(ctx, func() (err error) {
+		reports, err = client.CollectSlotReports(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	var claims []slot.Claim
+	for shard, report := range reports {
+		if len(report.Runs) > 0 {
+			claims = append(claims, report.BuildClaim(shard))
+			document.LastMoveID = max(document.LastMoveID, report.HighestID, configuration.AdoptionID)
+		}
+	}
+	document.RecordClaims(claims...)
+	return nil
+}
