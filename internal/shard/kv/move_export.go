@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxRemainderSize bounds Move.Remainder, and so the work between a release and its activation.
-	maxRemainderSize = 128 << 10
+	// MaxRemainderSize bounds Move.Remainder, and so the work between a release and its activation.
+	MaxRemainderSize = 128 << 10
 	// maxReadRecordCount bounds the feed records that one call of ReadMoveEffects decodes.
 	maxReadRecordCount = 2048
 	// maxReleaseExpiryCount bounds the unreported expiries of a shard that releases slots.
@@ -165,8 +165,8 @@ func (s *State) releaseSlots(position EffectPosition) (isApplied bool) {
 		// These keys are invisible here, and may expire later on the target's clock.
 		s.executeExpireKeys(&Command{Keys: s.listExpiredKeys(move.Slots)})
 	}
-	remainder, err := s.ReadMoveEffects(move.ID, position, maxRemainderSize)
-	if err != nil || !remainder.IsLast || len(remainder.Data) > maxRemainderSize {
+	remainder, err := s.ReadMoveEffects(move.ID, position, MaxRemainderSize)
+	if err != nil || !remainder.IsLast || len(remainder.Data) > MaxRemainderSize {
 		return false
 	}
 	move.Phase, move.Position, move.Remainder, move.ReleaseTime = PhaseReleased, position, remainder.Data, s.GetTime()

@@ -185,7 +185,7 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 	return m.copyChunk(source, target)
 }
 
-// followEffects releases the slots once one step holds all effects that the target lacks. The source's
+// followEffects releases the slots once one step holds all effects that the target lacks, and a release can store them. The source's
 // writes set the pace, because a slower one would never end.
 func (m *Mover) followEffects() (delay time.Duration, err error) {
 	step, err := m.options.Source.ReadEffects(m.options.ID, m.progress.position, m.options.StepSize)
@@ -194,7 +194,7 @@ func (m *Mover) followEffects() (delay time.Duration, err error) {
 		return retryDelay, fmt.Errorf("read the source's feed: %w", err)
 	case step.IsLast && defect.Move == defect.ActivateBeforeRelease:
 		step.Kind = kv.StepActivate
-	case step.IsLast:
+	case step.IsLast && len(step.Data) <= kv.MaxRemainderSize:
 		return m.proposeToSource(kv.MoveStep{Kind: kv.StepRelease, Position: step.Position})
 	}
 	return m.proposeToTarget(step)

@@ -24,6 +24,8 @@ type localShard struct {
 	index    raft.Index
 	snapshot *kv.Snapshot
 	isFull   bool
+	// afterSnapshot, unless nil, is applied once a snapshot has begun.
+	afterSnapshot *kv.Command
 }
 
 func newLocalShard(t *testing.T) *localShard {
@@ -55,7 +57,9 @@ func (s *localShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 }
 
 func (s *localShard) OpenSnapshot() (ChunkReader, error) {
-	s.snapshot = s.state.BeginSnapshot()
+	if s.snapshot = s.state.BeginSnapshot(); s.afterSnapshot != nil {
+		return s, s.state.ApplyCommand(kv.AppendCommand(nil, s.afterSnapshot), new(kv.Result))
+	}
 	return s, nil
 }
 
@@ -107,6 +111,15 @@ func TestCancelledMoveNamesItsCauseAndKeepsTheSource(t *testing.T) {
 	require.Equal(t, lastIndex+1, target.index, "a waiting mover writes no entries")
 	require.Equal(t, lowerHalf, source.listServedSlots())
 	require.NoError(t, runMove(t, 4, source, newAdoptedShard(t, nil)))
+}
+
+func TestSlotMovesIfItsLastWriteExceedsTheRemainder(t *testing.T) {
+	key, value := []byte("b"), make([]byte, kv.MaxRemainderSize+1)
+	source, target := newAdoptedShard(t, lowerHalf), newAdoptedShard(t, nil)
+	source.afterSnapshot = &kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{value}}
+	require.NoError(t, runMove(t, 2, source, target))
+	size, _ := target.state.GetValueSize(key)
+	require.Equal(t, len(value), size)
 }
 
 func TestPlanWithoutSlotsIsRefused(t *testing.T) {
