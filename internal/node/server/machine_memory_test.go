@@ -160,3 +160,39 @@ func TestFullShardAnswersTheRepeatOfAnUnappliedDebit(t *testing.T) {
 	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 	client.expectReplies("*[:1 :40]", "-OOM ...")
 }
+
+func TestEveryWriteMeetsTheSameRulesInATransaction(t *testing.T) {
+	limited := limitedReplica{featureVersion: raft.NewestFeatureVersion}
+	h := startCommittingHarness(t, limited.wrapReplica).trackChanges()
+	// findRefusal returns the code of an OOM or TRYAGAIN to the last of requests, on a new connection.
+	findRefusal := func(requests ...string) string {
+		client, reply := h.connectClient(), ""
+		defer client.socket.Close()
+		client.sendCommands(requests...)
+		for range requests {
+			reply = client.readReply()
+		}
+		if code, _, _ := strings.Cut(reply, " "); code == "-OOM" || code == "-TRYAGAIN" {
+			return code
+		}
+		return ""
+	}
+	refusalCounts := map[string]int{}
+	for _, deadline := range []string{"CLIENT DEADLINE 1", "CLIENT DEADLINE 0"} {
+		for _, row := range commands {
+			if row.parseWrite == nil {
+				continue
+			}
+			arguments := append([]string{row.name}, slices.Repeat([]string{"1"}, max(row.arity, -row.arity)-1)...)
+			for index := row.keys.first; index < len(arguments) && index <= max(row.keys.first, row.keys.last); index++ {
+				arguments[index] = fmt.Sprint("{b}", row.name, index)
+			}
+			text := strings.Join(arguments, " ")
+			expected := findRefusal(deadline, text)
+			require.Equal(t, expected, findRefusal(deadline, "MULTI", text, "EXEC"), text)
+			refusalCounts[expected]++
+		}
+		limited.isLowOnMemory.Store(true)
+	}
+	require.Len(t, refusalCounts, 3)
+}
