@@ -144,8 +144,6 @@ func TestReplacementHalvesNoTransactionWithAScript(t *testing.T) {
 	const transaction = "MULTI => OK\nINCR a => QUEUED\nEVALSHA %s 1 a => %s\nEXEC => %s"
 	c.runScript(fmt.Sprintf(transaction, script.NewScript([]byte("return(1)")).Digest, "QUEUED", "[1 1]"))
 	c.runScript(fmt.Sprintf(transaction, storedDigest, "QUEUED", "[2 2]"))
-	c.runScript(fmt.Sprintf(transaction, strings.Repeat("0", 40), "ERR a replacement...", "closed..."))
-	loader.runScript("GET a => 2")
 }
 
 func TestScriptChangeThatReachesOnlySomeShardsIsUncertain(t *testing.T) {

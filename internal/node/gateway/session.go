@@ -64,7 +64,7 @@ type session struct {
 	// isOrphaned is explained at maxOrphanAge.
 	isOrphaned bool
 
-	hasHadReply, hasSentScript, requiresQuorum, isScheduled, isClosed bool
+	hasHadReply, requiresQuorum, isScheduled, isClosed bool
 }
 
 // QueueRequest implements server.Session.
@@ -117,7 +117,6 @@ func (s *session) pushRequest(r *request) {
 	if s.tail = r; s.nextAdmitted == nil {
 		s.nextAdmitted = r
 	}
-	s.hasSentScript = s.hasSentScript || r.isScript
 	s.requestCount++
 	s.dataSize += len(r.data)
 	s.replySize += len(r.reply)

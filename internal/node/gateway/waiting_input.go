@@ -52,7 +52,7 @@ func (s *session) WatchInput() {
 
 // ExportState implements server.GatewaySession.
 func (s *session) ExportState() server.SessionState {
-	state, now := server.SessionState{IsOrphaned: s.isOrphaned, HasNoScripts: !s.hasSentScript}, s.backend.coarseTime
+	state, now := server.SessionState{IsOrphaned: s.isOrphaned}, s.backend.coarseTime
 	if s.client.MeasureWaitingInput() > 0 {
 		state.InputAge = now - s.arrivals.findTime(s.client.GetInputOffset(), now)
 	}
@@ -61,7 +61,7 @@ func (s *session) ExportState() server.SessionState {
 
 // ImportState implements server.GatewaySession.
 func (s *session) ImportState(state server.SessionState) {
-	if s.isOrphaned, s.hasSentScript = state.IsOrphaned, !state.HasNoScripts; state.InputAge > 0 {
+	if s.isOrphaned = state.IsOrphaned; state.InputAge > 0 {
 		s.WatchInput()
 		s.arrivals.sampleTime -= state.InputAge
 		s.arrivals.addSample(s.client.MeasureWaitingInput(), s.backend.coarseTime)

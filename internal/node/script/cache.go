@@ -16,8 +16,9 @@ type Cache struct {
 	mutex              sync.Mutex
 	bySource, byDigest map[string]*list.Element
 	// scripts begins with the most recently used.
-	scripts list.List
-	size    int
+	scripts    list.List
+	size       int
+	addedCount uint64
 }
 
 // AddScript returns the cached script with that source, after adding one if necessary.
@@ -31,6 +32,7 @@ func (c *Cache) AddScript(source []byte) *Script {
 		c.bySource, c.byDigest = map[string]*list.Element{}, map[string]*list.Element{}
 	}
 	added := NewScript(source)
+	c.addedCount++
 	element := c.scripts.PushFront(added)
 	c.bySource[string(source)], c.byDigest[added.Digest] = element, element
 	for c.size += len(source); c.size > maxCachedSize || c.scripts.Len() > maxCachedCount; {
@@ -47,6 +49,13 @@ func (c *Cache) FindScript(digest string) *Script {
 		return c.useElement(element)
 	}
 	return nil
+}
+
+// CountAdded returns the number of scripts that were ever added.
+func (c *Cache) CountAdded() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.addedCount
 }
 
 // HasSource reports whether a cached script has that source.

@@ -93,8 +93,6 @@ type SessionState struct {
 	InputAge time.Duration
 	// IsOrphaned is true if the client has closed while a request waited.
 	IsOrphaned bool
-	// HasNoScripts is true if the client has sent no script. A predecessor of 0.4.0 does not state it.
-	HasNoScripts bool
 }
 
 // DataRequest is a valid read or write. It and its slices are valid only during Session.QueueRequest.

@@ -71,10 +71,6 @@ func (c *connection) queueScriptChange(arguments [][]byte, program *scriptProgra
 var scriptExistsCommand = command{name: "script", execution: session.Command{AppendRead: readScriptExists, IsKeyless: true}}
 
 func runScriptExists(c *connection, arguments [][]byte) error {
-	return c.session.QueueRequest(c.newScriptExistsRequest(arguments))
-}
-
-func (c *connection) newScriptExistsRequest(arguments [][]byte) *DataRequest {
 	var areCached []bool
 	for _, digest := range arguments[2:] {
 		areCached = append(areCached, scriptCache.FindScript(normalizeDigest(digest)) != nil)
@@ -90,7 +86,7 @@ func (c *connection) newScriptExistsRequest(arguments [][]byte) *DataRequest {
 		}
 		return output
 	}
-	return &DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: &scriptExistsCommand}
+	return c.session.QueueRequest(&DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: &scriptExistsCommand})
 }
 
 func readScriptExists(output []byte, state *kv.State, r *session.Request) []byte {

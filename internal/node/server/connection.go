@@ -54,12 +54,12 @@ type connection struct {
 	// requestCount is the number of dispatched requests.
 	requestCount uint64
 
-	// transaction is not nil in modeTransaction. awaitsLocalCommands is true while an EXEC with local commands is unanswered.
+	// transaction is not nil in modeTransaction. awaitsLocalCommands is true while an EXEC with local commands, or with closeIfUncertain, is unanswered.
 	transaction         *transaction
 	awaitsLocalCommands bool
 
-	// storedDigests is nil unless the connection was adopted after a script. It holds the scripts that addQueuedReply has found in the shards.
-	storedDigests map[string]bool
+	// wasMultiAlone is isSentAlone for the last MULTI. mayNameLostScript is true if a predecessor has not passed all of its scripts.
+	wasMultiAlone, mayNameLostScript bool
 
 	// streamRead is the unanswered XREAD, or nil.
 	streamRead *streamRead

@@ -22,6 +22,8 @@ type connectionState struct {
 	// relay is nil without TLS.
 	relay   *relayState
 	session SessionState
+	// A predecessor of 0.4.0 states neither.
+	areScriptsPassed, wasMultiAlone bool
 }
 
 // maxFlushDelay is how long a leaving connection waits for its client to read. It then takes its unsent replies along,
@@ -45,7 +47,8 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewEncodedField(9, func(s *connectionState) **relayState { return &s.relay }, appendRelayState, readRelayState),
 	wire.NewUintField(10, math.MaxInt64, func(s *connectionState) *time.Duration { return &s.session.InputAge }),
 	wire.NewBoolField(11, func(s *connectionState) *bool { return &s.session.IsOrphaned }),
-	wire.NewBoolField(12, func(s *connectionState) *bool { return &s.session.HasNoScripts }),
+	wire.NewBoolField(12, func(s *connectionState) *bool { return &s.areScriptsPassed }),
+	wire.NewBoolField(13, func(s *connectionState) *bool { return &s.wasMultiAlone }),
 }
 
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.
@@ -80,7 +83,10 @@ func (c *connection) leaveServer() {
 		if c.streamRead != nil {
 			keptInput = append(c.streamRead.encodeRequest(), keptInput...)
 		}
-		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay, sessionState}
+		state := connectionState{
+			c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay,
+			sessionState, c.areScriptsPassed(), c.wasMultiAlone,
+		}
 		c.dropRequests()
 		c.server.handOver(fd, connectionStateFields.AppendFields(encodedState, &state))
 	}
@@ -105,9 +111,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.setClient(state.name, state.version)
 		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
-		if !state.session.HasNoScripts {
-			c.storedDigests = map[string]bool{}
-		}
+		c.wasMultiAlone, c.mayNameLostScript = state.wasMultiAlone, !state.areScriptsPassed
 		c.adoptRelay(state.relay)
 		c.importSession(state.session)
 		c.ScheduleAdvance() // This server may have a successor already.

@@ -67,12 +67,13 @@ func (c *connection) isAwaitingTransaction() bool {
 	return c.awaitsLocalCommands || c.mode == modeTransaction && c.transaction.watches.pendingCount > 0
 }
 
-func runMulti(c *connection, _ [][]byte) error {
+func runMulti(c *connection, arguments [][]byte) error {
 	refusal := c.checkTransactionRouting()
 	if errors.Is(refusal, errNeedsMoreInput) {
 		return refusal
 	}
 	t := c.ensureTransaction()
+	c.wasMultiAlone = c.isSentAlone(arguments, "MULTI")
 	if c.mode == modeCaching {
 		t.refusal = errCaching
 	}
@@ -96,6 +97,9 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 			return err
 		}
 		if c.node == nil && command.isScript() {
+			if err := c.checkLostScript(command, arguments); err != nil {
+				return err
+			}
 			if err := expandScript(command, arguments, t.dataCommands); err != nil {
 				return err
 			}
@@ -115,7 +119,8 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 	if t.commandCount++; t.commandCount > maxTransactionCommands || t.getSize() > maxTransactionSize {
 		return errTransactionSize
 	}
-	return c.addQueuedReply(command, arguments)
+	c.addReply([]byte("+QUEUED\r\n"))
+	return nil
 }
 
 // abortTransaction follows each error. It makes the EXEC of an open transaction fail.
@@ -135,7 +140,7 @@ func answerDiscard(c *connection, output []byte, arguments [][]byte) ([]byte, er
 	return answerOK(c, output, arguments)
 }
 
-func runExec(c *connection, _ [][]byte) error {
+func runExec(c *connection, arguments [][]byte) error {
 	if c.mode != modeTransaction {
 		return errors.New("EXEC without MULTI")
 	}
@@ -150,15 +155,14 @@ func runExec(c *connection, _ [][]byte) error {
 			return err
 		}
 	}
-	commandCount := t.commandCount
-	filter := func(output, reply []byte) []byte {
-		return spreadUncertainError(c.appendExecReply(output, reply, version, localCommands), len(output), version, commandCount)
-	}
+	filter := func(output, reply []byte) []byte { return c.appendExecReply(output, reply, version, localCommands) }
 	if len(t.dataCommands) == 0 && len(t.watches.revisions) == 0 {
 		c.addReply(filter(nil, resp.AppendArrayHeader(nil, 0)))
 		return nil
 	}
-	c.awaitsLocalCommands = len(localCommands) > 0
+	if c.awaitsLocalCommands = len(localCommands) > 0; c.wasMultiAlone && c.isSentAlone(arguments, "EXEC") {
+		filter = c.closeIfUncertain(filter)
+	}
 	err := c.queueBatch(t.watches.appendArguments([][]byte{[]byte("EXECBATCH"), t.dataCommands}), filter)
 	c.awaitsLocalCommands = c.awaitsLocalCommands && err == nil
 	return err

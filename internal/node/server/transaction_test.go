@@ -163,7 +163,7 @@ func TestWatchBeyondTheRequestLimitsAbortsTheNextTransaction(t *testing.T) {
 }
 
 func TestTransactionHasTheOutcomesOfAWrite(t *testing.T) {
-	for expected, outcome := range map[string]error{"-MOVED ...": replica.ErrNotLeader, "*[-UNCERTAIN ...": replica.ErrUncertain} {
+	for expected, outcome := range map[string]error{"-MOVED ...": replica.ErrNotLeader, "-UNCERTAIN ...": replica.ErrUncertain} {
 		h := startHarness(t)
 		client := h.connectClient()
 		client.sendCommands("MULTI", "INCR b", "PING", "EXEC", "PING")
