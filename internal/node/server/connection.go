@@ -146,7 +146,7 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 
 // ensureQueueCapacity reports whether the connection may accept another request, and pauses its input if not.
 func (c *connection) ensureQueueCapacity() bool {
-	if c.isFull() && !c.runQueue() {
+	if c.isFull() && (!c.runQueue() || c.isEnding) { // The reply to EXEC can end the connection.
 		return false
 	}
 	if c.isFull() || c.SuspendIfOverQuota() {
