@@ -168,3 +168,15 @@ func TestGatewayWithoutASlotMapHoldsAScan(t *testing.T) {
 	network.stall.Unlock()
 	require.Equal(t, "PONG [0 []] 0", actual+" "+c.readReply()+" "+c.readReply())
 }
+
+func TestFeedListReachesAClientThatHasClosedItsSendingHalf(t *testing.T) {
+	t.Parallel()
+	address := startGateway(t, testcluster.Start(t, testcluster.Options{ReplicaCount: 1})).address
+	expected := dialServer(t, address).listFeeds()
+	for range 5 {
+		c := dialServer(t, address)
+		c.sendCommands("FEEDS")
+		require.NoError(t, c.Conn.(*net.TCPConn).CloseWrite())
+		require.Equal(t, fmt.Sprint(expected), c.readReply())
+	}
+}

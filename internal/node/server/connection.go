@@ -212,7 +212,7 @@ func (c *connection) advanceQueue() {
 	if c.runQueue() {
 		c.pollLookahead()
 		switch {
-		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.node.hasDeferredReads() &&
+		case !c.hasRequestInProgress() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.node.hasDeferredReads() &&
 			!c.waitForTransmission() && !c.waitForCloseTime():
 			if !c.isEnding && c.node.MayCloseReorder() {
 				c.session.AddReply([]byte(session.MalformedReply))
@@ -234,6 +234,11 @@ func (c *connection) advanceQueue() {
 		}
 	}
 	c.commitOutput()
+}
+
+// hasRequestInProgress includes a feed command that a gateway has forwarded outside the session, but no XREAD between two rounds.
+func (c *connection) hasRequestInProgress() bool {
+	return !c.session.IsEmpty() || c.streamRead != nil && !c.streamRead.isBlocked()
 }
 
 // FinishCallback ends a callback of the replica.

@@ -68,7 +68,7 @@ func (c *connection) isLeaving() bool {
 
 // leaveServer does nothing while a request is in progress. It must not run inside HandleInput.
 func (c *connection) leaveServer() {
-	if !c.session.IsEmpty() || c.streamRead != nil && !c.streamRead.isBlocked() {
+	if c.hasRequestInProgress() {
 		return
 	}
 	var encodedState []byte
@@ -122,7 +122,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 // CloseIdleConnections closes the connections that have had no request since its last call.
 func (s *Server) CloseIdleConnections() {
 	for c := range s.connections {
-		isIdle := c.session.IsEmpty() && c.keptInputSize == 0 && c.pending == nil && c.mode == modeNormal && c.transaction == nil && !c.parser.IsDiscarding()
+		isIdle := !c.hasRequestInProgress() && c.keptInputSize == 0 && c.pending == nil && c.mode == modeNormal && c.transaction == nil && !c.parser.IsDiscarding()
 		if isIdle && c.wasIdle {
 			c.endConnection()
 		}
