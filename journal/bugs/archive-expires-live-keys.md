@@ -8,4 +8,7 @@ A raw feed read now returns the shard's log time, and each section stores it wit
 Taking the next reading as an upper bound was rejected: it expires keys up to a second early.
 
 Tests: `TestRestoreKeepsLifetimesWhileLogTimeStandsStill`.
-Cost: Lifetimes can be longer than they were. Segments of 0.4.0, and those read from its nodes, have no log time, so an idle shard keeps that of its last record. Expired keys still go, by their records.
+Cost: Lifetimes can be longer than they were. Segments of 0.4.0, and those read from its nodes, have no log time.
+
+The first fix left such a shard at its last record, and a model tester of upgrades found lifetimes extended by the idle time. The replay now adds the periods in which complete reads followed each other within 2 s, and stops before a key or hold is due.
+A period with reads but no leader still shortens those lifetimes. Test: `TestLifetimesElapseWhileAShardOfRelease040Answers`.

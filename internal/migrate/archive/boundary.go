@@ -16,10 +16,14 @@ type timeBoundary struct {
 	laterTime Time
 }
 
-// isInPrefix takes each record in order. The writer's clock limits the effect of a leader's clock that is wrong, and of a delayed commit:
-// once a chain is complete up to time, no further record belongs to the prefix.
+// computeRecordTime limits the effect of a leader's clock that is wrong, and of a delayed commit: once a chain is complete up to a time, each further record is later.
+func (s *spooledSection) computeRecordTime(record *kv.FeedRecord) Time {
+	return max(min(Time(record.WallTime), s.receiveTime), s.absenceTime+1)
+}
+
+// isInPrefix takes each record in order.
 func (b *timeBoundary) isInPrefix(record *kv.FeedRecord, spooled *spooledSection) (bool, error) {
-	recordTime := max(min(Time(record.WallTime), spooled.receiveTime), spooled.absenceTime+1)
+	recordTime := spooled.computeRecordTime(record)
 	if recordTime > b.time {
 		b.laterTime = max(b.laterTime, recordTime)
 	} else if b.laterTime > recordTime+maxStampInversion {

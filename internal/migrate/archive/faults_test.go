@@ -357,3 +357,11 @@ func TestStartOnAFullDiskDeletesExpiredObjects(t *testing.T) {
 	archiver.Retention = time.Minute
 	require.NoError(t, archiver.storeFirstSegment(h.ctx))
 }
+
+func TestEmptyShardWithAReusedNumberGetsOneBase(t *testing.T) {
+	h := newHarness(t)
+	require.NoError(t, h.writer.addBatch(client.FeedBatch{Cursor: "1000000000001-7"}))
+	h.storeBases(0)
+	_, isDue := h.writer.planBase(0, 0)
+	require.False(t, isDue)
+}

@@ -82,6 +82,8 @@ type harness struct {
 	// stoppedDuration is the wall time during which log time has stood still.
 	stoppedDuration Time
 	epochKey        uint64
+	// omitsLogTime makes the reads those of release 0.4.0.
+	omitsLogTime bool
 }
 
 func newHarness(t interface {
@@ -127,6 +129,9 @@ func (h *harness) readFeed(shard int) error {
 	batch := client.FeedBatch{
 		Shard: shard, Cursor: state.GetFeedEnd().String(), CompleteTime: now,
 		Raw: client.RawFeedStatus{LogTime: time.Duration(state.GetTime()), ReplyTime: now, EpochKey: h.epochKey},
+	}
+	if h.omitsLogTime {
+		batch.Raw = client.RawFeedStatus{}
 	}
 	if cursor, err := kv.ParseFeedID(h.writer.getCursor(shard)); err == nil {
 		err := state.ReadFeed(cursor, func(id kv.FeedID, encoded []byte) bool {

@@ -2,14 +2,52 @@ package archive
 
 import (
 	"io"
+	"time"
 
 	"filippo.io/age"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// The headers of release 0.4.0 ignore slot moves, so the payload corrects them.
+// The headers of release 0.4.0 ignore slot moves, so the payload corrects them. They also lack log times.
+
+// maxReadInterval exceeds the time between the complete reads of consecutive segments, unless the shard or the writer was down.
+const maxReadInterval Time = 2000
+
+// uptime holds the periods in which a shard has answered the writer's reads, in order.
+type uptime []Interval
+
+// addInterval takes the times of two consecutive reads.
+func (u uptime) addInterval(next Interval) uptime {
+	switch {
+	case next.Last <= next.First || next.Last-next.First > maxReadInterval:
+	case len(u) > 0 && u[len(u)-1].Last == next.First:
+		u[len(u)-1].Last = next.Last
+	default:
+		return append(u, next)
+	}
+	return u
+}
+
+// estimateLogTime adds the uptime within idle to the log time of state. Reads can succeed without a leader, so it stops before any key or hold is due.
+func (u uptime) estimateLogTime(state *kv.State, idle Interval) raft.LogTime {
+	logTime := state.GetTime()
+	for _, common := range intersectIntervals(u, []Interval{idle}) {
+		logTime = logTime.AddDuration(time.Duration(common.Last-common.First) * time.Millisecond)
+	}
+	if expiry, exists := state.GetNextExpiry(); exists {
+		logTime = min(logTime, expiry.AddDuration(-time.Millisecond))
+	}
+	limitByHold := func(_, _ []byte, deadline raft.LogTime) {
+		logTime = min(logTime, deadline.AddDuration(-time.Millisecond))
+	}
+	for estimate, hasMore := logTime, logTime > state.GetTime() && state.CountHolds() > 0; hasMore; {
+		hasMore = state.VisitDueHolds(estimate, limitByHold)
+	}
+	return logTime
+}
 
 func (h *header) canCorrect(identities []age.Identity) bool {
 	return !h.describesMoves && (!h.isEncrypted || len(identities) > 0)

@@ -3,6 +3,7 @@ package archive
 import (
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,39 @@ func TestMoveInAnArchiveOfRelease040IsFollowed(t *testing.T) {
 		w.addShard(2)
 		require.Equal(t, client.FeedOldest, w.getCursor(2))
 	}
+}
+
+func TestLifetimesElapseWhileAShardOfRelease040Answers(t *testing.T) {
+	h, key := newHarness(t), []byte("b")
+	h.omitsLogTime = true
+	requireTTL := func(expected time.Duration) {
+		h.visitRestored(h.now, func(shard int, state *kv.State) {
+			if shard == testSlotMap.FindKeyShard(key) {
+				actual, isLive := state.GetTTL(key)
+				require.True(t, isLive)
+				require.InDelta(t, expected, actual, float64(100*time.Millisecond))
+			}
+		})
+	}
+	archiveSeconds := func(count int, stoppedDuration Time) {
+		for range count {
+			h.stoppedDuration += stoppedDuration
+			h.advanceTime(999)
+			h.synchronizeArchive(0)
+		}
+	}
+	h.writeSample()
+	h.applyCommand(&kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{key}, TTL: 100 * time.Second})
+	archiveSeconds(20, 0)
+	requireTTL(80 * time.Second)
+
+	h.stoppedDuration = 3_600_000
+	h.advanceTime(h.stoppedDuration)
+	h.synchronizeArchive(0)
+	archiveSeconds(10, 0)
+	requireTTL(70 * time.Second)
+
+	// The shard answers without a leader. The key must stay, because it has no record of an expiry.
+	archiveSeconds(100, 1000)
+	requireTTL(0)
 }

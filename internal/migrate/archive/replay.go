@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.St
 	isWholeShard, isTargetPassed := part.isWholeShard(), false
 	for index, current := range part.spans {
 		boundary, timeOffset, expectedNumber := timeBoundary{time: s.target}, raft.LogTime(0), current.first
-		logTime := s.logTimes[current.chain]
+		lastTime, logTimeLimit := part.base.time, raft.LogTime(math.MaxInt64)
 		err := s.spools[current.chain].visitRecords(ctx, current.first, current.last, func(record *kv.FeedRecord, spooled *spooledSection) error {
 			if record.ID.Number != expectedNumber {
 				return fmt.Errorf("feed record %v does not have the expected number %d", record.ID, expectedNumber)
@@ -74,10 +75,12 @@ func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.St
 				timeOffset = raft.LogTime(time.Duration(state.GetTime()-record.LogTime).Truncate(time.Millisecond) + time.Millisecond)
 			}
 			isIncluded, err := boundary.isInPrefix(record, spooled)
-			if !isIncluded || record.ID.Number == current.last {
-				logTime = min(logTime, record.LogTime)
+			if record.LogTime += timeOffset; !isIncluded || record.ID.Number == current.last {
+				logTimeLimit = min(logTimeLimit, record.LogTime)
+			} else {
+				lastTime = spooled.computeRecordTime(record)
 			}
-			switch record.LogTime += timeOffset; {
+			switch {
 			case !isIncluded:
 				return err
 			case isTargetPassed:
@@ -93,7 +96,8 @@ func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.St
 		}
 		// Lifetimes also elapse while a shard is idle.
 		if !isTargetPassed {
-			state.AdvanceTime(logTime + timeOffset)
+			estimate := s.uptimes[current.chain].estimateLogTime(state, Interval{lastTime, s.target})
+			state.AdvanceTime(min(max(s.logTimes[current.chain]+timeOffset, estimate), logTimeLimit))
 		}
 		isTargetPassed = isTargetPassed || boundary.laterTime != 0
 	}

@@ -26,12 +26,14 @@ type Selection struct {
 	index  *chainIndex
 	// logTimes holds a log time that the shard of each chain had reached at target.
 	logTimes map[*chain]raft.LogTime
+	// uptimes replaces logTimes for the sections that have none.
+	uptimes map[*chain]uptime
 }
 
 // SelectInterval verifies that the archive has no gap in interval, and copies the records that
 // lead up to its end to temporary files in workDirectory.
 func (a *Archive) SelectInterval(ctx context.Context, interval Interval, workDirectory string) (*Selection, error) {
-	s := &Selection{archive: a, target: interval.Last, CompleteTime: interval.Last, spools: map[*chain]*spool{}, logTimes: map[*chain]raft.LogTime{}}
+	s := &Selection{archive: a, target: interval.Last, CompleteTime: interval.Last, spools: map[*chain]*spool{}, logTimes: map[*chain]raft.LogTime{}, uptimes: map[*chain]uptime{}}
 	roots, err := s.selectBases(ctx, interval.First)
 	if err == nil {
 		err = s.spoolSegments(ctx, roots, workDirectory)
@@ -105,6 +107,9 @@ func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, workDire
 			// Log time can stop, but never runs faster than wall time.
 			if excess := max(part.replyTime-s.target, 0); excess <= Time(time.Duration(part.logTime).Milliseconds()) {
 				s.logTimes[c] = max(s.logTimes[c], part.logTime.AddDuration(-time.Duration(excess)*time.Millisecond))
+			}
+			if part.logTime == 0 {
+				s.uptimes[c] = s.uptimes[c].addInterval(Interval{c.completeTime, part.completeTime})
 			}
 			firstNeeded, hasBase := firstSegments[c.id]
 			if err != nil || part.start == part.end {

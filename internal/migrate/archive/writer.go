@@ -62,6 +62,8 @@ type writer struct {
 	baseCounts map[int]uint64
 	// plannedSegments holds the firstSegment of each base in progress.
 	plannedSegments map[int]uint64
+	// plannedEnds and baseEnds hold the end of the chain when the base in progress and the last one were planned.
+	plannedEnds, baseEnds map[int]kv.FeedID
 	// isFirstRun is true until the archive has a base.
 	isFirstRun bool
 	// startCursors holds where the next chain of a shard begins, unless that is the end of its feed.
@@ -73,6 +75,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 	w := &writer{
 		Archive: a, source: source, pending: map[int]*section{}, storedTimes: map[int]Time{}, lastBases: map[int]baseID{},
 		baseCounts: map[int]uint64{}, plannedSegments: map[int]uint64{}, startCursors: map[int]string{},
+		plannedEnds: map[int]kv.FeedID{}, baseEnds: map[int]kv.FeedID{},
 	}
 	bases, err := a.listBases(ctx)
 	if err != nil {

@@ -21,12 +21,11 @@ func (w *writer) planBase(shard int, minTime Time) (id baseID, isDue bool) {
 	}
 	id = baseID{shard: shard, firstSegment: w.lastSegment + 1, chainID: pending.chainID}
 	// A base after each arrival makes the slots independent of the shard that they came from. One before the first record lacks the feed's capacity.
-	neededCount := pending.arrivalNumber
-	if last.firstSegment > 0 && pending.end != kv.FeedBeginning {
-		neededCount = max(neededCount, 1)
-	}
-	if isDue = last.chainID != pending.chainID || last.time < minTime || w.baseCounts[shard] < neededCount || w.isOutdated(last); isDue {
-		w.plannedSegments[shard] = id.firstSegment
+	lacksRecords := w.baseCounts[shard] < pending.arrivalNumber || w.baseCounts[shard] == 0 && last.firstSegment > 0 && pending.end != kv.FeedBeginning
+	// Only a further record justifies another attempt: the feed of a reused number ends after records that its shard never had.
+	lacksRecords = lacksRecords && pending.end != w.baseEnds[shard]
+	if isDue = last.chainID != pending.chainID || last.time < minTime || lacksRecords || w.isOutdated(last); isDue {
+		w.plannedSegments[shard], w.plannedEnds[shard] = id.firstSegment, pending.end
 	}
 	return id, isDue
 }
@@ -36,6 +35,7 @@ func (w *writer) recordBase(id baseID, recordCount uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.lastBases[id.shard], w.baseCounts[id.shard] = id, recordCount
+	w.baseEnds[id.shard] = w.plannedEnds[id.shard]
 	delete(w.plannedSegments, id.shard)
 	w.isFirstRun = false
 }
