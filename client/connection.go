@@ -66,11 +66,11 @@ func newResettingDialer(dial respconn.DialFunc) respconn.DialFunc {
 	}
 }
 
-// dialVerified reports the end of the dial as progress.
+// dialVerified reports the end of the dial, so that the handshake has a timeout of its own.
 func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 	client := c.shard.client
 	verified := respconn.Conn{Address: c.route.GetAddress(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		defer c.shard.runLocked(c.route.HandleProgress)
+		defer c.shard.runLocked(c.route.HandleDialEnd)
 		return client.dialShard(ctx, address)
 	}}
 	identity, err := client.tracker.ConnectVerified(ctx, &verified, c.shard.number)

@@ -59,7 +59,7 @@ func (c *connection) finishDial(socket *eventloop.Conn, err error) eventloop.Han
 	}
 	c.socket = socket
 	if c.driver.options.GetCredentials != nil {
-		c.route.HandleProgress()
+		c.route.HandleDialEnd()
 		c.beginAuthentication()
 	} else {
 		c.route.HandleOpen()

@@ -95,7 +95,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 	c.SendCommand(helloCommand, "3")
 	c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
 	c.SendCommand(routing.ListIdentityArguments()...)
-	c.route.HandleProgress()
+	c.route.HandleDialEnd()
 	return c
 }
 

@@ -144,6 +144,9 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	return request, true
 }
 
+// HandleDialEnd reports that a handshake follows. The kernel also accepts connections for a paused process.
+func (c *Connection[P]) HandleDialEnd() { c.silence = 0 }
+
 // HandleProgress reports that the node has sent something: a step of the handshake, a part of a
 // reply, or replies that HandleReply has just taken.
 func (c *Connection[P]) HandleProgress() {

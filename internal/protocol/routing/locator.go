@@ -38,11 +38,13 @@ func ComputeRetryDelay(failureCount int) time.Duration {
 //
 // Times are readings of one monotonic clock. A Locator is not safe for concurrent use.
 type Locator struct {
-	members     []string
-	probing     map[string]bool // members with an unanswered probe
-	leader      string
-	isFailed    bool
-	isSuspected bool
+	members []string
+	// maxListedCount is the most members that a slot map has had. A map omits the silent ones.
+	maxListedCount int
+	probing        map[string]bool // members with an unanswered probe
+	leader         string
+	isFailed       bool
+	isSuspected    bool
 	// isTimedOut means that a connection to the suspected leader may be broken.
 	isTimedOut bool
 	// hasEnoughProbes excludes the followers from the rotation.
@@ -58,7 +60,7 @@ type Locator struct {
 
 // NewLocator returns a Locator that assumes that addresses[0] leads.
 func NewLocator(addresses []string) *Locator {
-	return &Locator{members: slices.Clone(addresses), probing: map[string]bool{}, leader: addresses[0]}
+	return &Locator{members: slices.Clone(addresses), maxListedCount: len(addresses), probing: map[string]bool{}, leader: addresses[0]}
 }
 
 // GetLeader returns the last known leader, and whether requests may be sent to it.
@@ -67,8 +69,12 @@ func (l *Locator) GetLeader() (address string, isUsable bool) { return l.leader,
 // IsSearching reports whether the caller must send probes.
 func (l *Locator) IsSearching() bool { return l.isFailed || l.isSuspected }
 
-// SetMembers replaces the addresses to probe with those of a newer slot map.
-func (l *Locator) SetMembers(addresses []string) { l.members = slices.Clone(addresses) }
+// SetMembers replaces the addresses to probe with those of a newer slot map. It keeps the last leader, which a map omits while
+// it is silent: if that node resumes in its term, no follower reports a new leader.
+func (l *Locator) SetMembers(addresses []string) {
+	l.members, l.maxListedCount = slices.Clone(addresses), max(l.maxListedCount, len(addresses))
+	l.addMember(l.leader)
+}
 
 // SetSuspected states whether the leader is silent or refuses requests. A suspected leader stays usable.
 func (l *Locator) SetSuspected(isSuspected bool) {
@@ -148,7 +154,9 @@ func (l *Locator) listFollowers() []string {
 }
 
 // countSufficientProbes returns the number of followers of which one is in each majority without the leader.
-func (l *Locator) countSufficientProbes() int { return max(2, (len(l.members)-1)/2) }
+func (l *Locator) countSufficientProbes() int {
+	return max(2, (max(len(l.members), l.maxListedCount)-1)/2)
+}
 
 // limitProbes applies to the probes in rotation order, and not to those that follow a redirect. waitingCount is the
 // number of followers that will report a new leader.

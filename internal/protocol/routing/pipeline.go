@@ -34,6 +34,8 @@ type pipeline[P any] struct {
 	backlog      fairQueue[P]
 	pendingCount int // includes the requests in flight
 	resultCount  int
+	// queuedDuration counts the consecutive monitor intervals that ended with queued requests.
+	queuedDuration time.Duration
 
 	// replica, unless nil, takes the requests instead of the leader. Only reads have a replica or hedges.
 	replica *Connection[P]
@@ -49,6 +51,9 @@ type pipeline[P any] struct {
 	isBackingOff bool
 	refusalCount int // back-off periods since the last result
 }
+
+// fullScanInterval is a multiple of MonitorInterval.
+const fullScanInterval = 250 * time.Millisecond
 
 // maxDialCount bounds a pipeline's concurrent dials, which must fit in the server's listen queue.
 const maxDialCount = 16
@@ -79,15 +84,34 @@ func (p *pipeline[P]) queueRequest(request Request[P]) {
 	}
 }
 
-// failOldestUnsent fails each sender's unsent requests up to the first that mustEnd rejects.
+// failOldestUnsent fails each sender's unsent requests up to the first that mustEnd rejects. Once in fullScanInterval,
+// it examines the others too, because classes and callers have different timeouts.
 func (p *pipeline[P]) failOldestUnsent(mustEnd func(*Request[P]) bool, cause error) {
 	trim := func(queue *fifo.Queue[Request[P]]) {
 		for queue.GetLength() > 0 && mustEnd(queue.Peek()) {
 			p.failRequest(queue.Pop(), cause)
 		}
+		if p.queuedDuration%fullScanInterval == 0 {
+			p.failMatchingRequests(queue, mustEnd, cause)
+		}
 	}
 	trim(&p.unsent)
 	p.backlog.trimQueues(trim)
+}
+
+// failMatchingRequests keeps the order of the other requests, also if the host submits more at a failure.
+func (p *pipeline[P]) failMatchingRequests(queue *fifo.Queue[Request[P]], mustEnd func(*Request[P]) bool, cause error) {
+	var ended []Request[P]
+	for range queue.GetLength() {
+		if mustEnd(queue.Peek()) {
+			ended = append(ended, queue.Pop())
+		} else {
+			queue.Push(queue.Pop())
+		}
+	}
+	for _, request := range ended {
+		p.failRequest(request, cause)
+	}
 }
 
 func (p *pipeline[P]) countUnsent() int { return p.unsent.GetLength() + p.backlog.length }
@@ -274,7 +298,8 @@ func (p *pipeline[P]) describeRetryTimeout() error {
 
 // expireRequests removes queued requests that are abandoned or older than RetryTimeout.
 func (p *pipeline[P]) expireRequests() {
-	if !p.hasQueued() {
+	if p.queuedDuration += MonitorInterval; !p.hasQueued() {
+		p.queuedDuration = 0
 		return
 	}
 	if p.router.shard.hasLostSlots { // A channel or a concurrent caller may have queued them after AdoptTable.
@@ -283,13 +308,7 @@ func (p *pipeline[P]) expireRequests() {
 	}
 	now, cause := p.router.host.ReadClock(), p.describeRetryTimeout()
 	mustEnd := func(request *Request[P]) bool { return p.isAbandoned(request) || p.isExpired(request, now) }
-	for range p.retries.GetLength() {
-		if mustEnd(p.retries.Peek()) {
-			p.failRequest(p.retries.Pop(), cause)
-		} else {
-			p.retries.Push(p.retries.Pop())
-		}
-	}
+	p.failMatchingRequests(&p.retries, mustEnd, cause)
 	p.failOldestUnsent(mustEnd, cause)
 	p.refuseLateWrites(now)
 }
