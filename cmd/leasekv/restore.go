@@ -58,6 +58,12 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			configured := options.Client
 			configured.SaveIncarnation = flags.newIncarnationSaver(command)
 			options.Client = backup.FindNewestDocument(ctx, configured.WithPeerLayouts(ctx))
+			if len(shards) > 0 && options.Client.GetDocument() == nil {
+				if err := backup.WaitForTargets(ctx, options.Client, shards); err != nil {
+					return err
+				}
+				options.Client = backup.FindNewestDocument(ctx, configured.WithPeerLayouts(ctx))
+			}
 			if len(shards) > 0 && !allowsForeignBackup {
 				if err := source.CheckSource(ctx, options.Client); err != nil {
 					return fmt.Errorf("%w; nothing was modified: check --input, or add --allow-foreign-backup to load it anyway", err)

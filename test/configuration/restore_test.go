@@ -188,3 +188,41 @@ func TestGatewayOfAnotherSupervisorIsNotReplaced(t *testing.T) {
 	testcluster.WaitForOutput(t, machine, "belongs to another supervisor")
 	assert.Equal(t, "100", c.sendCommand(address, "", "GET", "card"))
 }
+
+func TestShardRestoreWaitsForMachinesThatAreStarting(t *testing.T) {
+	c := startCluster(t)
+	c.writeCards(1)
+	c.requireSuccess("backup", "--output", c.getPath("backup"))
+	lostNodes := c.getClient().GetCluster().GetShardNodes(1)
+	c.killMachines(firstMachines...)
+	for _, node := range lostNodes {
+		c.removePath(fmt.Sprint("node-", node.ID), node.Machine)
+	}
+	command := testcluster.StartCommand(t, c.addFile([]string{"restore", "--shard=1", "--input", c.getPath("backup")})...)
+	testcluster.WaitForOutput(t, command, "verified")
+	c.startMachines(firstMachines...)
+	require.NoError(t, command.WaitForExit(testcluster.NewContext(t)), command.GetOutput())
+	c.requireCards(selectValue("", "", "1"))
+}
+
+func TestRestoreIntoAnInitializedClusterRestartsItsNodesWithTheSettings(t *testing.T) {
+	c := startCluster(t)
+	c.requireSuccess("setting", "set", "request_id_retention=24h")
+	c.writeCards(1)
+	c.requireSuccess("backup", "--output", c.getPath("backup"))
+	c.removePath("", firstMachines...)
+	for _, name := range firstMachines {
+		testcluster.RequireSuccess(t, "machine", "reset", "--config", c.getPath("first/cluster.toml"), "--name", name)
+	}
+	c.editClusterFiles(`incarnation = .*`, "")
+	c.startMachines(firstMachines...)
+	c.requireSuccess("init")
+	c.requireSuccess("restore", "--input", c.getPath("backup"))
+	client := c.openStore().GetClient()
+	details, err := client.CollectDetails(t.Context(), client.GetCluster().Nodes)
+	require.NoError(t, err)
+	for _, response := range details {
+		assert.Equal(t, "24h0m0s", response.Settings["request_id_retention"])
+	}
+	c.requireCards(selectValue("", "", "1"))
+}

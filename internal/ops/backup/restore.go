@@ -24,6 +24,8 @@ const nodeStartTimeout = 30 * time.Second
 // ErrHasData means that a member of a shard to restore holds keys or request IDs.
 var ErrHasData = errors.New("restore never overwrites data")
 
+var errNotRunning = errors.New("restore needs every node to be running")
+
 var errIncomplete = errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again")
 
 // RestoreOptions configures RestoreShards. A restore of some shards of a serving cluster ignores Settings and ConfigureCluster.
@@ -152,16 +154,26 @@ type restoreTarget struct {
 	history        raft.History
 	slots          slot.Set
 	needsSlotTable bool
-	// isWritten is true if a member refused the fence because a client's write had arrived.
+	// isWritten is true if a client's write has reached a member before its fence.
 	isWritten bool
 }
 
-// fenceShard fences all members. If a write has reached only some of them, the others are fenced
-// and follow no leader any more, so it starts another epoch from the most up-to-date log.
+// fenceShard fences all members, and sets isWritten.
 func (t *restoreTarget) fenceShard(ctx context.Context, client *adminclient.Client) (err error) {
-	if t.epoch, err = fenceMembers(ctx, client, t.members, replica.FenceRequest{Epoch: t.minEpoch, History: t.history, RequiresNoData: true}); err == nil {
-		_, err = t.queryFencedMembers(ctx, client, t.members)
-		return err
+	t.epoch, err = fenceMembers(ctx, client, t.members, replica.FenceRequest{Epoch: t.minEpoch, History: t.history, RequiresNoData: true})
+	return t.finishFence(ctx, client, err)
+}
+
+// finishFence takes the error of the fence. If a write has reached a member, the fenced ones follow
+// no leader any more, so it starts another epoch from the most up-to-date log.
+func (t *restoreTarget) finishFence(ctx context.Context, client *adminclient.Client, err error) error {
+	if err == nil {
+		// A node sees the last writes of its machine service only when the fence closes its grant.
+		fenced, queryErr := t.queryFencedMembers(ctx, client, t.members)
+		if queryErr != nil || !slices.ContainsFunc(fenced, hasData) {
+			return queryErr
+		}
+		err = ErrHasData
 	}
 	survey := surveyShard(ctx, client, t.layout.Shard)
 	members := survey.listMembers(survey.listPossibleLayouts()...)
@@ -200,7 +212,7 @@ func inspectTargets(ctx context.Context, client *adminclient.Client, shards []in
 		})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("restore needs every node to be running: %w", err)
+		return nil, fmt.Errorf("%w: %w", errNotRunning, err)
 	}
 	for _, shard := range shards {
 		if err := errors.Join(checkUnlistedPeers(targets[shard].members), client.CheckConnectedPeers(targets[shard].layout)); err != nil {
@@ -208,6 +220,14 @@ func inspectTargets(ctx context.Context, client *adminclient.Client, shards []in
 		}
 	}
 	return targets, checkNoData(targets, shards)
+}
+
+// WaitForTargets waits until the nodes of shards, or of all shards if that is empty, have started.
+func WaitForTargets(ctx context.Context, client *adminclient.Client, shards []int) error {
+	if _, err := inspectTargets(ctx, client, selectShards(client.GetCluster(), shards)); errors.Is(err, errNotRunning) {
+		return err
+	}
+	return nil // RestoreShards repeats the other checks.
 }
 
 func findFailure(members []Member) error {

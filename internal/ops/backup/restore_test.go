@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -67,6 +68,29 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 			t.Errorf("key %s: expected %q, actual %q and error %v", key, expected, actual, err)
 		}
 	}
+}
+
+// The fence omits RequiresNoData, as if each node had found the write only in the grant that the fence closes.
+func TestWriteThatAppearsDuringTheFenceIsKept(t *testing.T) {
+	cluster, store, _ := startEmptyCluster(t)
+	ctx := testcluster.NewContext(t)
+	targets, err := inspectTargets(ctx, cluster.Admin, []int{0})
+	require.NoError(t, err)
+	source, target := &Backup{Manifest: &Manifest{}}, &targets[0]
+	require.NoError(t, source.chooseHistories(ctx, cluster.Admin, []int{0}, targets))
+	require.NoError(t, store.Set(ctx, "b", []byte("written")))
+	members := queryMembers(ctx, cluster.Admin, listNodes(target.members))
+	for index := range members {
+		members[index].Inventory.Leadership = replica.Leadership{}
+	}
+	target.epoch, err = fenceMembers(ctx, cluster.Admin, members, replica.FenceRequest{Epoch: target.minEpoch, History: target.history})
+	require.NoError(t, err)
+
+	require.NoError(t, target.finishFence(ctx, cluster.Admin, nil))
+	require.True(t, target.isWritten)
+	actual, _, err := store.Get(ctx, "b")
+	require.NoError(t, err)
+	require.Equal(t, "written", string(actual))
 }
 
 func TestRestoreRefusesToMergeShardsBeyondTheMemoryLimit(t *testing.T) {
