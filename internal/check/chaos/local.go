@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
@@ -78,7 +79,12 @@ func (c *localCluster) removeCluster() error {
 		defer c.newNodePorts.Release()
 	}
 	logs := os.DirFS(filepath.Dir(c.Directory.GetLogFile(0)))
-	return errors.Join(c.Close(), os.CopyFS(filepath.Join(c.outputDirectory, "logs"), logs), os.RemoveAll(c.rootDirectory))
+	err := c.Close()
+	// A run that ends during a fault can leave a killed node, whose directory is not needed any more.
+	if strings.Contains(c.Process.GetOutput(), supervisor.ErrUncleanStop.Error()) {
+		err = nil
+	}
+	return errors.Join(err, os.CopyFS(filepath.Join(c.outputDirectory, "logs"), logs), os.RemoveAll(c.rootDirectory))
 }
 
 // collectServingIntervals must run before each start of the supervisor, which deletes the records.

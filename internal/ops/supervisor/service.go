@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -45,6 +46,9 @@ func (d Directory) releaseSharedLogs(id raft.NodeID) {
 	}
 }
 
+// ErrUncleanStop means that a stop has left a data directory that continues in a shared log.
+var ErrUncleanStop = errors.New("the stop was not clean")
+
 // checkDirectoriesAreComplete follows the exit of all nodes. A node that was killed, was down or was still loading may need a shared log.
 func (s *supervisor) checkDirectoriesAreComplete() error {
 	cluster := s.cluster.Load()
@@ -60,7 +64,7 @@ func (s *supervisor) checkDirectoriesAreComplete() error {
 		}
 	}
 	if len(ids) > 0 {
-		return fmt.Errorf("the stop was not clean: the last writes of the nodes %v are only in %s; keep it with their directories", ids, s.Directory.GetServiceDirectory(""))
+		return fmt.Errorf("%w: the last writes of the nodes %v are only in %s; keep it with their directories", ErrUncleanStop, ids, s.Directory.GetServiceDirectory(""))
 	}
 	return nil
 }
