@@ -143,16 +143,20 @@ func HandleCommand[Request any](command func(context.Context, Request) error) ht
 
 // handleCall is HandleCommand with a result. The required media type excludes the forms of web pages.
 func handleCall[Request, Response any](call func(context.Context, Request) (Response, error)) http.HandlerFunc {
+	return handleCallWithLimit(adminapi.MaxBodySize, call)
+}
+
+func handleCallWithLimit[Request, Response any](maxBodySize int64, call func(context.Context, Request) (Response, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != adminapi.ContentType {
 			writeError(writer, http.StatusUnsupportedMediaType, fmt.Errorf("header Content-Type %q must be %s", mediaType, adminapi.ContentType))
 			return
 		}
 		var body Request
-		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, adminapi.MaxBodySize))
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodySize))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&body); err != nil {
-			writeError(writer, http.StatusBadRequest, fmt.Errorf("body must be valid JSON of at most %d bytes: %w", adminapi.MaxBodySize, err))
+			writeError(writer, http.StatusBadRequest, fmt.Errorf("body must be valid JSON of at most %d bytes: %w", maxBodySize, err))
 			return
 		}
 		HandleQuery(func(ctx context.Context) (Response, error) { return call(ctx, body) })(writer, request)

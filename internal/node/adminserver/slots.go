@@ -36,7 +36,9 @@ func (h *handler) serveSlotReport(writer http.ResponseWriter, request *http.Requ
 }
 
 func (h *handler) serveMoveStep(writer http.ResponseWriter, request *http.Request) {
-	handleCall(func(ctx context.Context, step kv.MoveStep) (adminapi.StepResult, error) {
+	// The data of a step fits in a command, and base64 adds a third to it.
+	const maxBodySize = kv.MaxCommandSize/3*4 + adminapi.MaxBodySize
+	handleCallWithLimit(maxBodySize, func(ctx context.Context, step kv.MoveStep) (adminapi.StepResult, error) {
 		result, err := h.Slots.ProposeMoveStep(ctx, step, h.guard != nil && h.guard.IsFromMachine(request))
 		h.withholdRecords(request, &result.SlotReport)
 		return result, err

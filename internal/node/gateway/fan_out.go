@@ -14,6 +14,8 @@ import (
 // scanWeight bounds the pages that a session buffers, because no part of a fanOut can be postponed.
 const scanWeight = windowSize / 4
 
+const keyCountCommand = "DBSIZE"
+
 var errUnservedSlots = errors.New("the shards do not serve the slots of the slot map")
 
 // fanOut runs a request without keys on one shard or on all. It selects them when the request is admitted, and again
@@ -46,6 +48,9 @@ func (f *fanOut) startParts() {
 	for _, part := range parts {
 		r := s.newRequest(part.slot, whole.version)
 		r.data, r.class, r.isScript, r.requiresQuorum, r.fanOut = resp.AppendCommand(r.data, part.arguments...), whole.class, whole.isScript, whole.requiresQuorum, f
+		if string(part.arguments[0]) == keyCountCommand {
+			r.class, r.isScript = routing.Read, false
+		}
 		if r.user, r.startTime, r.weight = whole.user, whole.startTime, max(len(r.data), minReadWeight); r.class == routing.Scan {
 			r.weight = scanWeight
 		}
@@ -95,7 +100,9 @@ func (f *fanOut) buildReply() []byte {
 
 // describeFailure takes the error of a part. A refusal is none of the whole if another shard may have executed its part.
 func (f *fanOut) describeFailure(reply []byte) []byte {
-	mayHaveExecuted := func(r *request) bool { return r.reply[0] != byte(resp.KindError) || r.isUncertain }
+	mayHaveExecuted := func(r *request) bool {
+		return r.class.IsWrite() && (r.reply[0] != byte(resp.KindError) || r.isUncertain)
+	}
 	if cause, isRefusal := bytes.CutPrefix(reply, []byte("-"+refusalPrefix)); isRefusal && f.whole.class.IsWrite() && slices.ContainsFunc(f.parts, mayHaveExecuted) {
 		return append([]byte("-"+uncertainPrefix+"one shard has not executed it: "), cause...)
 	}
@@ -137,21 +144,31 @@ func (s *session) queueForAllShards(source *server.DataRequest) {
 	} else if source.IsWrite() {
 		class = routing.PlainWrite
 	}
-	s.queueFanOut(source, class, func() ([]part, mergeFunc) { return s.backend.listShardParts(arguments), mergeReplies })
-}
-
-// queueKeyCount adds up DBSIZE once each slot has been counted by exactly one shard.
-func (s *session) queueKeyCount(source *server.DataRequest) {
-	b, arguments := s.backend, copyArguments(source)
-	s.queueFanOut(source, routing.Read, func() ([]part, mergeFunc) {
-		table := b.table
-		return b.listShardParts(arguments), func(replies []resp.Reply) []byte {
-			if keyCount, isComplete := table.SumKeyCounts(replies, b.requestSlotMap); isComplete {
-				return resp.AppendInteger(nil, keyCount)
+	s.queueFanOut(source, class, func() ([]part, mergeFunc) {
+		// Only the replies to DBSIZE show whether the slot map lacks a shard.
+		countParts, sumCounts := s.backend.splitKeyCount()
+		return append(s.backend.listShardParts(arguments), countParts...), func(replies []resp.Reply) []byte {
+			if sumCounts(replies[len(countParts):]) == nil {
+				return nil
 			}
-			return nil
+			return mergeReplies(replies[:len(countParts)])
 		}
 	})
+}
+
+func (s *session) queueKeyCount(source *server.DataRequest) {
+	s.queueFanOut(source, routing.Read, s.backend.splitKeyCount)
+}
+
+// splitKeyCount adds up DBSIZE once each slot has been counted by exactly one shard.
+func (b *backend) splitKeyCount() ([]part, mergeFunc) {
+	table := b.table
+	return b.listShardParts([][]byte{[]byte(keyCountCommand)}), func(replies []resp.Reply) []byte {
+		if keyCount, isComplete := table.SumKeyCounts(replies, b.requestSlotMap); isComplete {
+			return resp.AppendInteger(nil, keyCount)
+		}
+		return nil
+	}
 }
 
 func copyArguments(source *server.DataRequest) (arguments [][]byte) {
