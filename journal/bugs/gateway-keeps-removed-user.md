@@ -10,6 +10,6 @@ Only the machines of a shard's majority confirm the users. At the start, and 30 
 
 **Cost.** One TLS handshake with each machine every 5 s. A gateway that a firewall keeps from the admin ports, or whose user is below `read-write`, no longer serves. Requests pay nothing.
 
-**Not changed.** A write that a gateway accepted before the removal, and holds for a leader, still executes. Dropping it would make the outcome of writes uncertain at each rotation of a secret.
+**Held writes.** A write that a gateway held for a leader executed up to 20 s after the removal. The connection of a removed user now drops its queue. After a revoked secret or a lower role it does not, because a rotation would then make writes uncertain.
 
-**Tests.** `TestEveryChangeOfAUserReachesEveryProcess`, `TestOutdatedMachineReadmitsNoRemovedUser`, `TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed`.
+**Tests.** `TestEveryChangeOfAUserReachesEveryProcess`, `TestOutdatedMachineReadmitsNoRemovedUser`, `TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed`, `TestHeldWriteOfARemovedUserIsDropped`.

@@ -235,5 +235,5 @@ func (c *cluster) requireRestartableGroup(machines ...string) {
 	require.Equal(c.t, machines, listMachines(group.GetCluster().Nodes))
 	_, err := group.WaitForNodes(testcluster.NewContext(c.t), group.GetCluster().Nodes)
 	require.NoError(c.t, err)
-	c.requireSuccess("setting", "set", "feed_size_mib=17")
+	c.requireSuccess("setting", "set", "memory_limit_mib=77")
 }

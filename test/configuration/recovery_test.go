@@ -40,6 +40,7 @@ func TestRecoverStartsANewGroupFromTheLastCopy(t *testing.T) {
 
 	c.requireSuccess("member", "cancel")
 	c.requireMachines(firstMachines...)
+	c.requireRestartableGroup(firstMachines...)
 }
 
 // The former machines have lost their nodes' directories and their identity files, and no current member runs.
@@ -91,6 +92,7 @@ func TestFullRestoreBringsBackSettingsAndUsers(t *testing.T) {
 	c.waitForReply("100", c.getGatewayAddress("m2"), "payments", "GET", "card")
 	assert.Regexp(t, `memory_limit_mib +64 +setting set\n`, c.requireSuccess("setting", "list"))
 	c.requireSuccess("drain", "m1")
+	c.requireRestartableGroup(firstMachines...)
 }
 
 func TestConcurrentCommandsResumeAKilledAdoption(t *testing.T) {

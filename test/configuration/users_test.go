@@ -2,6 +2,7 @@ package configuration
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 // startApplicationGateway starts a gateway with the security files of the installation. It returns the address.
@@ -167,4 +170,33 @@ func TestOperatorCanRevokeItsOwnSecret(t *testing.T) {
 	for _, address := range addresses {
 		assert.Contains(t, c.sendCommand(address, "admin", "PING"), "WRONGPASS")
 	}
+}
+
+func TestHeldWriteOfARemovedUserIsDropped(t *testing.T) {
+	c, _ := startClusterWithUsers(t, "former")
+	client, address := c.getClient(), c.getGatewayAddress("m1")
+	c.waitForReply("OK", address, "former", "SET", "b", "100")
+	nodes := client.GetCluster().GetShardNodes(0)
+	for _, node := range nodes {
+		require.NoError(t, supervisor.Directory(c.getPath(node.Machine)).HoldNode(node.ID))
+		testcluster.WaitUntil(t, func() error { return killGroupNode(t.Context(), client, node) })
+	}
+	for _, node := range nodes { // A write on a connection that has yet to fail would end uncertain instead of being held.
+		testcluster.WaitForOutput(t, c.supervisors[node.Machine], `"node exited"`)
+	}
+	files := security.Directory(c.getPath("operator/security"))
+	socket, err := respconn.NewSecureDialer(respconn.DialTCP, credentials.NewFileSource(files.GetAuthorityFile(), "former", files.GetSecretFile("former")))(t.Context(), address)
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = io.WriteString(socket, "SET b 0\r\n")
+	require.NoError(t, err)
+
+	c.requireFailure("user", "remove", "former")
+	c.waitForReply("WRONGPASS", address, "former", "PING")
+	for _, node := range nodes {
+		require.NoError(t, supervisor.Directory(c.getPath(node.Machine)).ReleaseNode(node.ID))
+	}
+	reply, _ := io.ReadAll(socket) // The gateway may reset the connection.
+	assert.NotContains(t, string(reply), "OK")
+	c.waitForReply("100", address, "admin", "GET", "b")
 }

@@ -92,6 +92,10 @@ func (s *Server) verifyLogins() {
 		if !c.isEnding && !c.refreshRole() && c.isEnding {
 			c.ScheduleAdvance()
 		}
+		// A revoked secret still gets its replies, because a rotation must fail no request. A removed user's waiting writes must not execute.
+		if isUser := c.pending == nil && c.login != gatewayLogin; isUser && s.users.FilterName(c.login.user) == "" && !c.session.IsClosed() {
+			c.closeAfterReplies()
+		}
 	}
 }
 
