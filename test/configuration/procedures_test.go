@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
@@ -131,4 +132,21 @@ func TestGroupLeavesTheMachinesThatAShrinkEmpties(t *testing.T) {
 	c.requireSuccess("shard", "resize", "2", "--retire-after=1s")
 	c.waitForOutput(`done +\d+/\d+ +shard resize`, "plan", "list")
 	c.requireMachines("m2", "m3", "m4")
+}
+
+func TestDrainWarnsIfTheOnlyOtherCandidateIsDown(t *testing.T) {
+	c := startCluster(t)
+	c.requireSuccess("drain", "m1")
+	c.killMachines("m3")
+	c.waitForOutput("do not stop m2", "drain", "m2")
+}
+
+func TestRestartSkipsAShardThatIsRetiredMeanwhile(t *testing.T) {
+	c := startCluster(t)
+	held := c.getClient().GetCluster().GetMachineNodes("m2")[2]
+	require.NoError(t, supervisor.Directory(c.getPath("m2")).HoldNode(held.ID))
+	restart := testcluster.StartCommand(t, c.addFile([]string{"restart", "m2"})...)
+	testcluster.WaitForOutput(t, restart, fmt.Sprintf("node %d to start again", held.ID))
+	c.requireSuccess("shard", "resize", "2", "--retire-after=1s")
+	require.NoError(t, restart.WaitForExit(testcluster.NewContext(t)))
 }

@@ -391,7 +391,7 @@ func (o *Operator) checkVoters(ctx context.Context, next topology.Layout) error 
 	return checkQuorum(next, health.checkVoter)
 }
 
-// returnLeadership waits until no drained node leads shard, and for at most returnTimeout until the preferred one does.
+// returnLeadership waits until no drained node leads shard while another could, and for at most returnTimeout until the preferred one does.
 func (o *Operator) returnLeadership(ctx context.Context, shard int) error {
 	deadline := time.Now().Add(returnTimeout)
 	return o.waitUntil(ctx, shard, "the leader to hand over", func() error {
@@ -401,10 +401,21 @@ func (o *Operator) returnLeadership(ctx context.Context, shard int) error {
 			return err
 		}
 		err = o.getClient().ReturnLeadership(ctx, leader)
-		if leader.IsDrained || time.Now().Before(deadline) {
+		if time.Now().Before(deadline) || leader.IsDrained && o.hasRunningCandidate(ctx, shard) {
 			return errors.Join(fmt.Errorf("node %d still leads", leader.ID), err)
 		}
 		o.reportProgress(0, shard, fmt.Sprintf("node %d leads until node %d is caught up and stable", leader.ID, preferred))
 		return nil
+	})
+}
+
+// hasRunningCandidate reports whether a voter of shard that is not drained responds.
+func (o *Operator) hasRunningCandidate(ctx context.Context, shard int) bool {
+	return slices.ContainsFunc(o.GetCluster().GetShardNodes(shard), func(node topology.Node) bool {
+		if !topology.CanLead(&node) {
+			return false
+		}
+		_, err := o.getClient().GetStatus(ctx, node)
+		return err == nil
 	})
 }

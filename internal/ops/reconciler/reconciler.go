@@ -66,7 +66,16 @@ func (r *Reconciler) RunPlans(ctx context.Context) {
 
 func (r *Reconciler) runPlan(ctx context.Context, execute Executor, run *Run) {
 	for lastFailure := ""; ctx.Err() == nil && !run.GetPlan().HasEnded; {
-		err := execute(ctx, run)
+		// A call may wait for the nodes of a shard that another plan retires.
+		shardCount, kind := len(run.GetClient().GetDocument().Shards), run.GetPlan().Kind
+		callContext, cancel := run.CancelWhen(ctx, func(document *configuration.Document) bool {
+			return len(document.Shards) < shardCount && kind != configuration.KindSlots
+		})
+		err := execute(callContext, run)
+		isObsolete := callContext.Err() != nil
+		if cancel(); isObsolete {
+			continue
+		}
 		if err == nil {
 			err = run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
 				if len(plan.Changes) == 0 {
