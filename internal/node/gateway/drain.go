@@ -21,10 +21,13 @@ type drainSchedule struct {
 	exitTimeout time.Duration
 }
 
-var (
-	stopSchedule        = drainSchedule{idleTimeout: 50 * time.Millisecond, busyTimeout: 500 * time.Millisecond, exitTimeout: 4 * time.Second}
-	replacementSchedule = drainSchedule{idleTimeout: 500 * time.Millisecond, busyTimeout: 5 * time.Second, exitTimeout: 29 * time.Second}
-)
+var stopSchedule = drainSchedule{idleTimeout: 50 * time.Millisecond, busyTimeout: 500 * time.Millisecond, exitTimeout: 4 * time.Second}
+
+// newReplacementSchedule outlasts a request that starts just before busyTimeout, and is held for retryTimeout.
+func newReplacementSchedule(retryTimeout time.Duration) drainSchedule {
+	const busyTimeout = 5 * time.Second
+	return drainSchedule{idleTimeout: 500 * time.Millisecond, busyTimeout: busyTimeout, exitTimeout: busyTimeout + retryTimeout + stopSchedule.exitTimeout}
+}
 
 const drainCheckInterval, maxUnmapDelay = 10 * time.Millisecond, time.Second
 

@@ -156,7 +156,7 @@ func (g *gateway) serveSuccessor(ctx context.Context, successor handoverChannel)
 		g.postToWorkers(func(w *worker) {
 			w.server.HandOverConnections(func(fd int, state []byte) { messages <- message{fd, state} })
 		})
-		g.beginDrain(ctx, replacementSchedule)
+		g.beginDrain(ctx, newReplacementSchedule(g.options.RetryTimeout))
 	})
 	context.AfterFunc(ctx, func() { // The loop has stopped.
 		close(messages)

@@ -1,0 +1,16 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplacedGatewayOutlastsEveryRequestThatItHolds(t *testing.T) {
+	t.Parallel()
+	for retryTimeout := time.Second; retryTimeout <= MaxRetryTimeout; retryTimeout += time.Second {
+		schedule := newReplacementSchedule(retryTimeout)
+		require.Greater(t, schedule.exitTimeout, schedule.busyTimeout+retryTimeout)
+	}
+}
