@@ -94,6 +94,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Stock clients, the memory limit and Valkey's suite](stock-clients.md)
 - [Reads of stock clients during an outage](stock-client-reads.md)
 - [Three leads with stock libraries](stock-client-resends.md)
+- [The wrong answers of cluster clients, on Valkey](cluster-clients-on-valkey.md)
 - [Routing stock clients during an outage](substitute-routing.md)
 - [The examples route by themselves](example-routing.md)
 - [One slot map](slot-map.md)

@@ -19,4 +19,12 @@ The asyncio client was expected to repeat the writes of other tasks at `CLUSTERD
 
 **Tests.** `TestRedisPyGetsNoRefusalThatItRetriesOnTheSameNode` and `TestLibraryThatSharesAConnectionIsNeverSentToTheSameNode`. On real processes, two runs of three failovers gave no wrong reply.
 
-**Cost.** A write that waits longer than `request_timeout` for a leader raises an error, where the library used to make 16 attempts. A redis-py that sends no name gets no rule.
+**Cost.** A write that waits longer than `request_timeout` for a leader raises an error, where the library used to make 16 attempts.
+
+## Without the name
+
+[Valkey lacks this bug](../cluster-clients-on-valkey.md), because it answers no `TRYAGAIN` in a failover. With `lib_name=""`, the library still sends its version, so a version without a name now selects the same rule.
+`TestRedisPyIsRecognizedWithoutItsLibraryName` fails without that. On processes, the first failover gave a wrong reply before, and none of three afterwards.
+
+**Open** for another name, and for neither name nor version: the expected failure `unnamed_redis_py_swaps_replies`. The only rule that would cover those is `UNCERTAIN` for every unknown client.
+It was not built, because their programs rely on `TRYAGAIN` to resend writes without a request ID.

@@ -10,7 +10,7 @@ var knownIssues = []knownIssue{
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "node_client_reorders_pipeline", variant: "unrecognized", isRace: true},
 	{script: "redis_py_pipeline_split_by_thread", variant: "default"},
-	{script: "unnamed_redis_py_swaps_replies", variant: "default", isRace: true},
+	{script: "unnamed_redis_py_swaps_replies", variant: "renamed", isRace: true},
 	{script: "redis_py_asyncio_resends_writes", variant: "default", isRace: true},
 	{script: "ioredis_queue_outlasts_request_id", variant: "default"},
 	{script: "redis_py_asyncio_keeps_old_roles", variant: "three_shards"},
@@ -34,6 +34,8 @@ var knownIssues = []knownIssue{
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 
+	{script: "go_redis_watch_aborts_next_transaction", variant: "default"},
+	{script: "lag_delays_debits_under_load", variant: "default", isRace: true},
 	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
 	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},

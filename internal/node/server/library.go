@@ -24,7 +24,9 @@ type libraryEvidence uint8
 const (
 	// evidenceSpelling is the letter case of a command that several libraries send.
 	evidenceSpelling libraryEvidence = iota + 1
-	// evidenceOtherName is a CLIENT SETINFO that names no key of libraries.
+	// evidenceVersion is a CLIENT SETINFO LIB-VER, which redis-py also sends if a program has removed its name.
+	evidenceVersion
+	// evidenceOtherName is a CLIENT SETINFO LIB-NAME that names no key of libraries.
 	evidenceOtherName
 	// evidenceHandshake is CLIENT TRACKING ON OPTIN, with which rueidis connects under whatever name a program gives it.
 	evidenceHandshake
@@ -41,10 +43,15 @@ func (c *connection) setLibrary(library session.Library, evidence libraryEvidenc
 
 func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
 	name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
-	if library, isKnown := libraries[strings.ToLower(name)]; isKnown && isKeyword(arguments[2], "lib-name") {
+	otherLibrary := session.Library{RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true}
+	switch library, isKnown := libraries[strings.ToLower(name)]; {
+	case !isKeyword(arguments[2], "lib-name"):
+		otherLibrary.SharesConnectionAtRetry = true
+		c.setLibrary(otherLibrary, evidenceVersion)
+	case isKnown:
 		c.setLibrary(library, evidenceKnownName)
-	} else {
-		c.setLibrary(session.Library{RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true}, evidenceOtherName)
+	default:
+		c.setLibrary(otherLibrary, evidenceOtherName)
 	}
 	return answerOK(c, output, arguments)
 }

@@ -185,6 +185,20 @@ func TestRedisPyGetsNoRefusalThatItRetriesOnTheSameNode(t *testing.T) {
 	}
 }
 
+func TestRedisPyIsRecognizedWithoutItsLibraryName(t *testing.T) {
+	const version = "CLIENT SETINFO LIB-VER 7.4.0 => +OK\n"
+	for _, script := range []string{
+		version + "INCR b => -UNCERTAIN ...",
+		"HELLO 3 => ...\n" + version + "INCR b => -UNCERTAIN ...",
+		"CLIENT SETINFO LIB-NAME lettuce => +OK\n" + version + "INCR b => -TRYAGAIN ...",
+		version + "CLIENT SETINFO LIB-NAME lettuce => +OK\nINCR b => -TRYAGAIN ...",
+	} {
+		h := startHarness(t)
+		h.callOnLoop(func() { h.replica.proposeErrors = []error{replica.ErrOverloaded} })
+		h.connectClient().runScript(script)
+	}
+}
+
 func TestJedisAndStackExchangeWriteAgainAfterTheLeadershipReturns(t *testing.T) {
 	for _, library := range []string{"jedis", "SE.Redis"} {
 		h := startCommittingHarness(t)

@@ -1,6 +1,7 @@
-"""A thread that shares a RedisCluster of redis-py without a library name must get its own reply during a failover.
+"""A thread that shares a RedisCluster of redis-py under another library name must get its own reply during a failover.
 
 The proxies reset a part of the new connections. Control: the client keeps its name.
+The variant unnamed sends no name, and passes.
 """
 
 from __future__ import annotations
@@ -9,6 +10,7 @@ import random
 import signal
 import subprocess
 import time
+from functools import partial
 
 from clients_support import get_python_path, start_proxied_cluster
 from harness import SetupError, Trial, ViolationError, kill_process, run_check
@@ -19,9 +21,8 @@ import os, sys, threading, time
 from redis.cluster import ClusterNode, RedisCluster
 
 THREAD_COUNT, LOAD_DURATION_S = 32, 14
-has_name, *ports = map(int, sys.argv[1:])
-options = {} if has_name else {"lib_name": ""}
-client = RedisCluster(startup_nodes=[ClusterNode("127.0.0.1", port) for port in ports], socket_timeout=3, **options)
+library_name, *ports = sys.argv[1:]
+client = RedisCluster(startup_nodes=[ClusterNode("127.0.0.1", int(port)) for port in ports], socket_timeout=3, lib_name=library_name)
 
 def use_key(key, is_writer):
     client.set(key, key)
@@ -52,10 +53,10 @@ def reset_handshakes(data: bytes, is_request: bool) -> bytes:
     return data
 
 
-def check_replies(trial: Trial) -> str:
+def check_replies(library_name: str, trial: Trial) -> str:
     cluster, proxies = start_proxied_cluster(trial)
     cluster.ensure_leader(1)
-    parameters = [int(trial.is_control), *map(cluster.get_port, cluster.node_ids)]
+    parameters = ["redis-py" if trial.is_control else library_name, *map(cluster.get_port, cluster.node_ids)]
     process = subprocess.Popen([get_python_path(), "-c", APPLICATION, *map(str, parameters)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     trial.exit_stack.callback(kill_process, process)
     time.sleep(2)
@@ -71,4 +72,4 @@ def check_replies(trial: Trial) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"default": check_replies}, trial_count=3)
+    run_check(__doc__, {"renamed": partial(check_replies, "payments"), "unnamed": partial(check_replies, "")}, trial_count=3)
