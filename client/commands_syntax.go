@@ -20,7 +20,7 @@ type commandSyntax struct {
 }
 
 // scriptRefusalPattern matches the errors that no script can return, and those that a script has raised, which undoes its writes.
-var scriptRefusalPattern = regexp.MustCompile(`^(NOSCRIPT|TRYAGAIN|CLUSTERDOWN|MOVED) | script: [0-9a-f]{40}$`)
+var scriptRefusalPattern = regexp.MustCompile(`^(NOSCRIPT|TRYAGAIN|CLUSTERDOWN|MOVED|OOM|ERR unknown command) |^ERR unsupported feature version| script: [0-9a-f]{40}$`)
 
 // describeCommand accepts at least two arguments. It leaves their validation to the server.
 func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {

@@ -18,6 +18,8 @@ func TestErrorThatAScriptMayHaveReturnedHasAnUnknownOutcome(t *testing.T) {
 		{"EVALSHA", "HELD the key has open holds", ErrUnknownOutcome},
 		{"EVAL", "ERR user_script:1: declined script: " + strings.Repeat("a1", 20), ErrNotExecuted},
 		{"EVALSHA", "NOSCRIPT No matching script. Please use EVAL.", ErrNotExecuted},
+		{"EVAL", "OOM the shard is full", ErrNotExecuted},
+		{"EVAL", "ERR unsupported feature version: scripts", ErrNotExecuted},
 		{"EVAL_RO", "ERR declined", ErrNotExecuted},
 	} {
 		sent := new(request)

@@ -56,6 +56,7 @@ func TestLimitsAndFailuresChangeNothing(t *testing.T) {
 		EVAL | local t = {} for i = 1, 4002 do t[i] = i end redis.call('hset', KEYS[1], unpack(t)) | 1 | {a}1 => a hash may have at most
 		DBSIZE => 0 <nil>
 		EVAL | redis.call('incr', KEYS[1]) return {err = 'TRYAGAIN later'} | 1 | {a}1 => ERR script error: TRYAGAIN later
+		EVAL | return {err = 'OOM full'} | 1 | {a}1 => ERR script error: OOM full
 		EVAL | return {err = 'THROTTLED'} | 1 | {a}1 => ERR script error: THROTTLED
 		EVAL | return {ok = ('a\r\n'):rep(50000)} | 1 | {a}1 => a  a
 		GET | {a}1 => 1 <nil>

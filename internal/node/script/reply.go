@@ -14,8 +14,11 @@ import (
 // maxMessageSize keeps a status or an error within the line limit of every reply parser.
 const maxMessageSize = 4 << 10
 
-// reservedCodes make a gateway or a client resend a request, or take the reply for a marker.
-var reservedCodes = []string{"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "UNCERTAIN", "THROTTLED", "DEFERRED", "RESUMED", "NOSCRIPT"}
+// reservedCodes make a gateway or a client resend a request, or take the reply for a marker or a refusal.
+var reservedCodes = []string{
+	"MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "UNCERTAIN", "THROTTLED", "DEFERRED", "RESUMED", "NOSCRIPT",
+	"OOM ", "unknown command ", "unsupported feature version",
+}
 
 // appendScriptError appends an error whose text a script has chosen.
 func appendScriptError(output []byte, message string) []byte {
