@@ -6,8 +6,10 @@ import (
 	"time"
 )
 
-// RawFeedStatus describes the shard at the time of a read, for leasekv's archives. It is zero from a node of release 0.4.0.
+// RawFeedStatus describes the shard at the time of a read, for leasekv's archives. A node of release 0.4.0 leaves all but Incarnation zero.
 type RawFeedStatus struct {
+	// Incarnation is the client's after the read. It changes with a full restore.
+	Incarnation string
 	// The shard had reached LogTime at ReplyTime, which is a local time.
 	LogTime   time.Duration
 	ReplyTime time.Time
@@ -22,7 +24,11 @@ type RawFeedStatus struct {
 func (c *Client) FollowRawShardFeed(ctx context.Context, shard int, cursor string) iter.Seq2[FeedBatch, error] {
 	return func(yield func(FeedBatch, error) bool) {
 		reader := feedReader{client: c, shardNumber: shard, format: "RAW"}
-		if err := reader.sendBatches(ctx, cursor, func(batch FeedBatch) bool { return yield(batch, nil) }); err != nil {
+		err := reader.sendBatches(ctx, cursor, func(batch FeedBatch) bool {
+			batch.Raw.Incarnation = c.tracker.GetIncarnation()
+			return yield(batch, nil)
+		})
+		if err != nil {
 			yield(FeedBatch{}, err)
 		}
 	}

@@ -30,15 +30,16 @@ const (
 	retentionInterval    = time.Minute
 	// documentInterval is shorter than the replacement of a machine.
 	documentInterval = 2 * time.Second
-	// segmentTimeout limits one attempt to store a segment.
+	// One attempt to store a segment may take segmentTimeout, plus the time of its upload at minUploadRate bytes a second.
 	segmentTimeout = 20 * time.Second
+	minUploadRate  = 128 << 10
 )
 
 // Options configures an Archiver.
 type Options struct {
 	backup.Options
 	Source Source
-	// FeedClient must accept only the incarnation of Source.
+	// FeedClient must begin with the incarnation of Source.
 	FeedClient              *client.Client
 	BaseInterval, Retention time.Duration
 	// WorkDirectory holds the copies of up to Concurrency shards.
@@ -70,7 +71,7 @@ func (a *Archiver) NewLagMetric() prometheus.Collector {
 }
 
 // RunUntilDone archives until ctx ends, and then stores the buffered records. Once it has
-// stored one segment, it outlasts failures of the cluster and of the store.
+// stored one segment, it outlasts failures of the cluster and of the store. A full restore ends it.
 func (a *Archiver) RunUntilDone(ctx context.Context) error {
 	if err := a.storeFirstSegment(ctx); err != nil {
 		return err
@@ -117,7 +118,7 @@ func (a *Archiver) discoverShards(ctx context.Context, group *errgroup.Group) {
 		}
 		for shard := followedCount; shard < feedCount; shard++ {
 			a.writer.addShard(shard)
-			group.Go(func() error { a.followShard(ctx, shard); return nil })
+			group.Go(func() error { return a.followShard(ctx, shard) })
 			group.Go(func() error { a.renewBases(ctx, shard); return nil })
 		}
 		followedCount = max(followedCount, feedCount)
@@ -150,8 +151,8 @@ func (a *Archiver) flushSegment(ctx context.Context, retries bool) error {
 	if err != nil {
 		return err
 	}
-	for {
-		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), segmentTimeout)
+	for timeout := segmentTimeout + time.Duration(s.data.Len()/minUploadRate)*time.Second; ; {
+		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		err := a.writer.storeSegment(attemptCtx, s)
 		cancel()
 		if err == nil || !retries || errors.Is(err, errOtherWriter) {
@@ -162,11 +163,13 @@ func (a *Archiver) flushSegment(ctx context.Context, retries bool) error {
 	}
 }
 
-func (a *Archiver) followShard(ctx context.Context, shard int) {
+func (a *Archiver) followShard(ctx context.Context, shard int) error {
 	for {
 		switch err := a.copyFeed(ctx, shard); {
 		case ctx.Err() != nil:
-			return
+			return nil //nolint:nilerr // The end of ctx is no failure.
+		case errors.Is(err, errOtherIncarnation):
+			return err
 		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory) || errors.Is(err, errNewEpoch):
 			a.Logger.Warn("the archive has a gap until the next base backup of the shard", "shard", shard, "cause", err)
 			fallthrough
@@ -238,7 +241,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 		return err
 	}
 	if id.time = getCurrentTime(); copied.Origin != a.Source.Origin {
-		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: restart the command with a new location", copied.Origin, a.Source)
+		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: %w", copied.Origin, a.Source, errOtherIncarnation)
 	}
 	if err = a.writer.storeBase(ctx, id, copied, backup.FetchConfiguration(ctx, options), file); err == nil {
 		a.Logger.Info("stored a base backup", "shard", id.shard)

@@ -48,9 +48,12 @@ func (a *Archive) confirmBase(ctx context.Context, b *base) (isConfirmed bool, e
 	for number := b.firstSegment; ; number++ {
 		h, err := a.readObject(ctx, formatSegmentName(number), nil)
 		if err != nil {
-			if rest, listErr := a.listSegments(ctx, number); listErr == nil && len(rest) == 0 {
+			rest, listErr := a.listSegments(ctx, number)
+			if listErr == nil && len(rest) == 0 {
 				return false, nil
 			}
+			// A running writer may have stored it after the first attempt.
+			h, err = a.readObject(ctx, formatSegmentName(number), nil)
 		}
 		index.addSegment(segment{h, number, number, err}, nil)
 		if pending := findUnconfirmed(index.followBase(b, b.header.slots)); pending == nil {

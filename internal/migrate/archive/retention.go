@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -18,13 +19,20 @@ func (w *writer) deleteExpired(ctx context.Context, oldestTime Time) error {
 		return err
 	}
 	var expired []baseID
+	var readErr error
 	// These slots have yet to get a base, a second base, and a confirmed one up to oldestTime.
 	lackingFirst, lackingSecond, lackingOldest := slot.NewFullSet(), slot.NewFullSet(), slot.NewFullSet()
 	firstNeeded := w.getFirstPlannedSegment()
 	for _, id := range ids {
 		h, err := w.getBaseHeader(ctx, id)
+		// An unreadable base may serve any slot, and replaces no other base.
 		if err != nil {
-			return err
+			if id.time <= oldestTime && len(lackingSecond)+len(lackingOldest) == 0 {
+				expired = append(expired, id)
+			} else {
+				firstNeeded, readErr = min(firstNeeded, id.firstSegment), err
+			}
+			continue
 		}
 		// The newest base may be unusable until a later segment confirms it, so two remain.
 		if id.time <= oldestTime && !h.slots.Intersects(lackingSecond) && !h.slots.Intersects(lackingOldest) {
@@ -44,6 +52,11 @@ func (w *writer) deleteExpired(ctx context.Context, oldestTime Time) error {
 		}
 		lackingOldest = lackingOldest.ComputeDifference(h.slots)
 	}
+	return errors.Join(readErr, w.deleteObjects(ctx, expired, firstNeeded))
+}
+
+// deleteObjects deletes the expired bases, which are newest first, and then the segments before firstNeeded.
+func (w *writer) deleteObjects(ctx context.Context, expired []baseID, firstNeeded uint64) error {
 	for _, id := range slices.Backward(expired) {
 		if err := w.Store.DeleteObject(ctx, id.formatName()); err != nil {
 			return err

@@ -34,6 +34,8 @@ var (
 	errNewShard    = errors.New("a new shard has the number of a retired one")
 	errBufferFull  = errors.New("the buffer of the next segment is full")
 	errOtherWriter = errors.New("another process writes to this archive")
+	// errOtherIncarnation ends the archiver, because a client follows a full restore.
+	errOtherIncarnation = errors.New("restart the command with a new location")
 )
 
 // writer turns batches of the feed into segments, and shard files into bases. It has no clock and no connection to the cluster.
@@ -177,6 +179,9 @@ func (w *writer) endChain(shard int, cause error) bool {
 
 // addBatch buffers the batch that follows getCursor, or nothing if it fails.
 func (w *writer) addBatch(batch client.FeedBatch) error {
+	if actual := batch.Raw.Incarnation; actual != "" && w.source.Origin != 0 && actual != w.source.Origin.String() {
+		return fmt.Errorf("a restore has begun incarnation %s, but the archive is of %v: %w", actual, w.source, errOtherIncarnation)
+	}
 	end, err := kv.ParseFeedID(batch.Cursor)
 	if err != nil {
 		return err

@@ -77,24 +77,33 @@ func (b *bucket) CreateObject(ctx context.Context, name string, input io.Reader,
 	return b.convertError(name, err)
 }
 
-func (b *bucket) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	return body, b.convertError(name, err)
-}
-
 func (b *bucket) CheckObject(ctx context.Context, name string) error {
 	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
 	return b.convertError(name, err)
 }
 
 func (b *bucket) ListObjects(ctx context.Context, directory, startName string) (names []string, err error) {
+	for resumeCount := 0; ; resumeCount++ {
+		rest, err := b.listUntilFailure(ctx, directory, startName)
+		if names = append(names, rest...); len(rest) > 0 {
+			startName, resumeCount = rest[len(rest)-1], 0
+		}
+		if err == nil {
+			return names, nil
+		} else if !isInterruption(err) || resumeCount == maxResumeCount {
+			return nil, err
+		}
+	}
+}
+
+func (b *bucket) listUntilFailure(ctx context.Context, directory, startName string) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/"}
 	if startName != "" {
 		options.StartAfter = b.prefix + startName
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
-			return nil, b.convertError(directory, object.Err)
+			return names, b.convertError(directory, object.Err)
 		}
 		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
