@@ -8,6 +8,9 @@
 
 **Rejected.** An array with the error for each command made ioredis resolve `exec()`. A model tester showed that an exhausted rate limiter then admitted 20 more requests. A close for every client makes ioredis resend the transaction, and redis-py report a failed watch. Both send `MULTI` with its commands.
 
-**Tests.** `TestUncertainExecClosesOnlyAClientThatAwaitsEachReply`.
+**Tests.** `TestUncertainExecClosesOnlyAClientThatAwaitsEachReply`, `TestUncertainExecInAPipelineAlsoFailsItsLastCommandAfterWatch` and `TestExecThatIsNotProposedFollowsTheReplyToItsLastCommand`.
 
-**Open.** A transaction inside `pipeline()` of phpredis looks like one of redis-py, and still gets the error. What phpredis reports then was not run.
+**Inside `pipeline()`** a model checker found the same fault, on 4 of 12 cards. That transaction looks like one of redis-py. But phpredis raises an exception for an error in place of `QUEUED`, and redis-py still raises that of `EXEC`.
+So after `WATCH`, the last `QUEUED` waits for an `EXEC` that directly follows it, and becomes the error too. The connection then closes, because phpredis 6 would take the second error for the reply to its next command. A library with a known name is exempt: that close failed a further call of node-redis.
+
+**Open.** `pipeline()` still returns an empty result, as for a failed watch, if the network separates `EXEC` from the last command. Without `WATCH`, an empty result always stands for an error.

@@ -22,6 +22,9 @@ type backend struct {
 	clock   *clock.SuspendClock
 	// coarseTime is the last reading of the clock, which is at most routing.MonitorInterval old unless the process pauses.
 	coarseTime time.Duration
+	// isClockRunning is nil for a clock that is too coarse to probe. leaseResumeTime is explained at detectClockStop.
+	isClockRunning  func() bool
+	leaseResumeTime time.Duration
 
 	// tracker and table are nil until the cluster has been found. shards has the indexes of table.Shards.
 	tracker *discovery.Tracker
@@ -65,6 +68,9 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 	}
 	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
 	b.writes.reads = b.local
+	if system := (clock.System{}); system.IsFineGrained() {
+		b.isClockRunning = system.IsRunning
+	}
 	b.requestSlotMap = func(address string) { b.tracker.RequestSlotMap(address) }
 	return b
 }
@@ -123,6 +129,7 @@ func (b *backend) submitRequest(r *request) {
 	if !isListed {
 		r.cancelCause = routing.ErrSlotMoved
 	}
+	r.requiresQuorum = r.requiresQuorum || b.areLeasesSuspended()
 	routed := routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain, Slot: uint16(min(r.slot, routing.WholeShard))}
 	if r.class.IsWrite() {
 		routed.Sender = uint32(r.session.id) | 1<<31

@@ -66,6 +66,7 @@ func (f *fanOut) finishPart() {
 		return
 	}
 	whole, s, b := f.whole, f.whole.session, f.whole.session.backend
+	whole.isUncertain = whole.isUncertain || slices.ContainsFunc(f.parts, mayHaveExecuted)
 	whole.reply = append(whole.reply, f.buildReply()...)
 	f.parts = nil
 	if len(whole.reply) == 0 && !whole.hasStarted {
@@ -98,12 +99,14 @@ func (f *fanOut) buildReply() []byte {
 	return f.mergeReplies(replies)
 }
 
-// describeFailure takes the error of a part. A refusal is none of the whole if another shard may have executed its part.
+// mayHaveExecuted takes an answered part.
+func mayHaveExecuted(r *request) bool {
+	return r.class.IsWrite() && (r.reply[0] != byte(resp.KindError) || r.isUncertain)
+}
+
+// describeFailure takes the error of a part. A refusal is none of the whole if a part of any round may have executed.
 func (f *fanOut) describeFailure(reply []byte) []byte {
-	mayHaveExecuted := func(r *request) bool {
-		return r.class.IsWrite() && (r.reply[0] != byte(resp.KindError) || r.isUncertain)
-	}
-	if cause, isRefusal := bytes.CutPrefix(reply, []byte("-"+refusalPrefix)); isRefusal && f.whole.class.IsWrite() && slices.ContainsFunc(f.parts, mayHaveExecuted) {
+	if cause, isRefusal := bytes.CutPrefix(reply, []byte("-"+refusalPrefix)); isRefusal && f.whole.isUncertain {
 		return append([]byte("-"+uncertainPrefix+"one shard has not executed it: "), cause...)
 	}
 	return reply

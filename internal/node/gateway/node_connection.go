@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
@@ -32,6 +33,8 @@ type nodeConnection struct {
 	isClosed       bool
 	// isOutdated is true for a node of 0.3.0, which can execute a write although the uncertain one before it was dropped.
 	isOutdated bool
+	// isSerial is explained at fullShardMemory.
+	isSerial bool
 	// user is the one that the feed and the audit log attribute the next request to.
 	user string
 }
@@ -94,6 +97,10 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 	}
 	c.SendCommand(helloCommand, "3")
 	c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
+	if c.isSerial = c.shard.isFull(); !c.isSerial {
+		c.handshakeCount++
+		c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", server.PipeliningGatewayName)
+	}
 	c.SendCommand(routing.ListIdentityArguments()...)
 	c.route.HandleDialEnd()
 	return c
@@ -101,6 +108,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 
 // HandleInput implements eventloop.Handler.
 func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
+	c.shard.backend.detectClockStop()
 	for consumed < len(input) && !c.isClosed {
 		reply, size, err := resp.ParseReply(input[consumed:])
 		if err != nil {
@@ -116,6 +124,9 @@ func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
 		} else if routed, hasResult := c.route.HandleReply(&reply); hasResult {
 			routed.Payload.recordUncertainty(routed.IsUncertain)
 			routed.Payload.handleReply(c, input[consumed:][:size])
+			if routed.Class.IsWrite() {
+				c.adaptToMemory(input[consumed:][:size])
+			}
 		}
 		consumed += size
 	}

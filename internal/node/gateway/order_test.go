@@ -130,7 +130,7 @@ func (s *simulation) checkReplies(c *simulatedClient, outcomeCounts map[string]i
 			if outcome = "result"; !op.class.IsWrite() || op.isReadOnlyScript {
 				steps = []int{step}
 			}
-		} else if (outcome != "-UNCERTAIN" || op.isReadOnlyScript) && (outcome != "-TRYAGAIN" || len(steps) > 0) {
+		} else if (outcome != "-UNCERTAIN" || op.isReadOnlyScript) && (outcome != "-TRYAGAIN" && outcome != "-OOM" || len(steps) > 0) {
 			return fmt.Errorf("operation %d executed at the steps %v, and has the reply %.100q", index, steps, reply)
 		}
 		if outcomeCounts[outcome]++; len(steps) > 1 || len(steps) == 1 && steps[0] < lastSteps[op.slot] {
@@ -144,20 +144,20 @@ func (s *simulation) checkReplies(c *simulatedClient, outcomeCounts map[string]i
 
 func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 	outcomeCounts := map[string]int{}
-	const firstLinkSeed, firstWriteLinkSeed, firstMoveSeed = 500, 700, 1000
+	const firstLinkSeed, firstWriteLinkSeed, firstMoveSeed, firstFullSeed = 500, 700, 1000, 1300
 	var tables [4]*routing.Table
-	for seed := range uint64(firstMoveSeed + 300) {
+	for seed := range uint64(firstFullSeed + 200) {
 		s := newSimulation(t, seed)
-		if seed >= firstMoveSeed {
+		if s.mayBeFull = seed >= firstFullSeed; seed >= firstMoveSeed && !s.mayBeFull {
 			s.moves = &simulatedMoves{t: t, tables: &tables}
 			s.backend.requestSlotMap = func(string) { s.moves.isMapRequested = true }
 			s.backend.shards = nil // Their routers have the former function.
 			s.backend.adoptTable(s.moves.getTable(0))
-		} else if seed >= firstLinkSeed {
+		} else if seed >= firstLinkSeed && !s.mayBeFull {
 			s.link = &simulatedLink{backend: s.backend, shard: &s.simulatedShard}
 			s.backend.shards[0].main.router.UseLinks(s.link)
 		}
-		if router := s.backend.shards[0].main.router; seed >= firstWriteLinkSeed && s.moves == nil {
+		if router := s.backend.shards[0].main.router; seed >= firstWriteLinkSeed && seed < firstMoveSeed {
 			s.writeLink = &simulatedWriteLink{writeLinkHost: writeLinkHost{backend: s.backend}, shard: &s.simulatedShard}
 			router.UseWriteLinks(s.writeLink)
 		} else {
@@ -185,7 +185,7 @@ func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 		}
 	}
 	t.Log(outcomeCounts)
-	for _, outcome := range []string{"-UNCERTAIN", "-TRYAGAIN", "repeated", "shared", "sequenced"} {
+	for _, outcome := range []string{"-UNCERTAIN", "-TRYAGAIN", "-OOM", "repeated", "shared", "sequenced"} {
 		require.Positive(t, outcomeCounts[outcome], outcome)
 		require.Less(t, outcomeCounts[outcome], outcomeCounts["result"]/4, outcome)
 	}

@@ -80,8 +80,10 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 	isAccepted := true
 	switch {
 	case r.isReadOnlyScript:
-		isAccepted = r == q.head
+		isAccepted = q.acceptRead(r, source)
 	case r.class.IsWrite():
+	case source != s.backend.local && !r.requiresQuorum && s.backend.areLeasesSuspended():
+		isAccepted, r.requiresQuorum = false, true
 	case len(encoding) > minReadWeight && !r.isPostponed && r.fanOut == nil && !s.hasReplySpace():
 		isAccepted, r.isPostponed = false, true
 	default:

@@ -16,8 +16,11 @@ func (b *backend) OpenChannel(channel routing.LinkChannel[*request]) routing.Cha
 // EncodeRead implements routing.LinkHost.
 func (*backend) EncodeRead(r *request) (readlink.Operation, []byte) { return r.operation, r.data }
 
-// ReadClock implements looplink.Host.
-func (b *backend) ReadClock() time.Duration { return b.readClock() }
+// ReadClock implements looplink.Host, which calls it before each batch of replies.
+func (b *backend) ReadClock() time.Duration {
+	b.detectClockStop()
+	return b.readClock()
+}
 
 // FinishRead implements looplink.Host.
 func (b *backend) FinishRead(channel routing.LinkChannel[*request], routed routedRequest, _ *resp.Reply, encoding []byte) {

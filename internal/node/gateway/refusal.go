@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -13,6 +14,30 @@ type refusalSet struct {
 	// endOffsets holds, by slot, the input offset at which those writes end. maxEndOffset is the largest.
 	endOffsets   map[int]int64
 	maxEndOffset int64
+}
+
+func (f *refusalSet) addSlot(keySlot int, endOffset int64) {
+	if f.endOffsets == nil {
+		f.endOffsets = map[int]int64{}
+	}
+	f.endOffsets[keySlot], f.maxEndOffset = endOffset, max(f.maxEndOffset, endOffset)
+}
+
+// encodeSlots returns server.SessionState.RefusedSlots for the input from inputOffset.
+func (f *refusalSet) encodeSlots(inputOffset int64) string {
+	var encoded []byte
+	for keySlot, endOffset := range f.endOffsets {
+		if inputOffset < endOffset {
+			encoded = binary.BigEndian.AppendUint16(encoded, uint16(keySlot))
+		}
+	}
+	return string(encoded)
+}
+
+func (f *refusalSet) addEncodedSlots(encoded string, endOffset int64) {
+	for rest := []byte(encoded); len(rest) >= 2; rest = rest[2:] {
+		f.addSlot(int(binary.BigEndian.Uint16(rest)), endOffset)
+	}
 }
 
 // precedesRequest takes the requests in their order.
@@ -34,11 +59,7 @@ func (s *session) refuseWritesBehind(r *request) {
 			later.cancelCause = errFollowsRefusal
 		}
 	}
-	if f := &s.refusals; r.slot < slot.Count {
-		if f.endOffsets == nil {
-			f.endOffsets = map[int]int64{}
-		}
-		f.maxEndOffset = max(s.client.GetInputOffset()+1, s.client.MeasureWaitingInput())
-		f.endOffsets[r.slot] = f.maxEndOffset
+	if r.slot < slot.Count {
+		s.refusals.addSlot(r.slot, max(s.client.GetInputOffset()+1, s.client.MeasureWaitingInput()))
 	}
 }

@@ -21,6 +21,8 @@ type shardRoute struct {
 	requiresQuorum bool
 	// timeoutTime is when a request last failed after a long wait for the shard. Only the main route has it.
 	timeoutTime time.Duration
+	// fullUntil is fullShardMemory after the last OOM.
+	fullUntil time.Duration
 }
 
 // shardRoutes holds the routers of one shard. None opens a connection before it has a request.

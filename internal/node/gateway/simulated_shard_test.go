@@ -26,6 +26,8 @@ type simulatedShard struct {
 	paused     string
 	operations []*operation
 	lastStep   int
+	// mayBeFull lets a new write get OOM.
+	mayBeFull bool
 	// link is nil unless the nodes announce a read link.
 	link *simulatedLink
 	// moves is nil unless there is a second shard.
@@ -69,7 +71,7 @@ func (h simulatedHost) NewTimer(expire func()) routing.Timer {
 }
 
 func (h simulatedHost) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
-	socket := &simulatedSocket{connection: &nodeConnection{shard: h.shardRoute, route: route}}
+	socket := &simulatedSocket{connection: &nodeConnection{shard: h.shardRoute, route: route, isSerial: h.isFull()}}
 	h.shard.sockets = append(h.shard.sockets, socket)
 	return socket
 }
@@ -159,6 +161,10 @@ func (s *simulatedShard) executeCommand(socket *simulatedSocket, command string,
 		return s.executeRead(command)
 	}
 	if op.class == routing.PlainWrite || len(op.executionSteps) == 0 {
+		if s.mayBeFull && isFailing() {
+			socket.refusesWrites = !socket.connection.isSerial
+			return "-OOM the shard is full"
+		}
 		op.executionSteps = append(op.executionSteps, s.lastStep)
 	}
 	if isFailing() {

@@ -1,13 +1,16 @@
 package gateway
 
-import "github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+)
 
 // slotQueue makes the unanswered requests of one session to one slot execute in their order, although a router
 // keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, of read-only scripts or of writes is in a router:
 //
 //   - A write is sent alone, or directly behind its predecessor on one connection or write channel, whose order the shard keeps.
 //   - A read's reply counts if it follows that of its predecessor from one readSource. Otherwise it is read again.
-//   - A read-only script is sent as a write, but nothing remembers its reply. That counts if its predecessor is answered.
+//   - A read-only script is sent as a write, but nothing remembers its reply, which therefore counts like that of a read.
 type slotQueue struct {
 	// nextStarted is the first request that has not been given to a router.
 	head, tail, nextStarted *request
@@ -58,9 +61,9 @@ func (q *slotQueue) pushRequest(r *request) {
 // startRequests gives the routers the requests that need not wait.
 func (q *slotQueue) startRequests() {
 	if q.isInterrupted && q.routedCount == 0 {
-		q.isInterrupted, q.nextStarted = false, q.head
+		q.isInterrupted, q.nextStarted, q.lastSent = false, q.head, nil
 	}
-	for r := q.nextStarted; r != nil && !q.isInterrupted && q.mayStart(r); r = q.nextStarted {
+	for r := q.nextStarted; r != nil && !q.isInterrupted && !q.awaitsSerialWrite() && q.mayStart(r); r = q.nextStarted {
 		q.nextStarted = r.nextInSlot
 		q.countRouted(r, 1)
 		if r == q.head {
@@ -81,7 +84,12 @@ func (q *slotQueue) mayStart(r *request) bool {
 // maySend reports whether the write r keeps its order on the active connection of its shard. A connection
 // that has refused a write, or has been lost, is not active.
 func (q *slotQueue) maySend(r *request) bool {
-	return r == q.head || r.previousInSlot == q.lastSent && q.connection != nil && q.connection.route.IsActive() && !q.connection.isOutdated
+	return r == q.head || r.previousInSlot == q.lastSent && q.connection != nil && q.connection.route.IsActive() && !q.connection.isOutdated && !q.awaitsSerialWrite()
+}
+
+// awaitsSerialWrite reports whether no write may follow lastSent, which could get OOM and be resent.
+func (q *slotQueue) awaitsSerialWrite() bool {
+	return q.lastSent != nil && q.connection != nil && q.connection.isSerial && q.lastSent.class == routing.DeduplicatedWrite
 }
 
 func (q *slotQueue) beginAttempt(write *request, connection *nodeConnection) {

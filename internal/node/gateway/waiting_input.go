@@ -55,12 +55,16 @@ func (s *session) ExportState() server.SessionState {
 	state, now := server.SessionState{IsOrphaned: s.isOrphaned}, s.backend.coarseTime
 	if s.client.MeasureWaitingInput() > 0 {
 		state.InputAge = now - s.arrivals.findTime(s.client.GetInputOffset(), now)
+		state.RefusedSlots = s.refusals.encodeSlots(s.client.GetInputOffset())
 	}
 	return state
 }
 
 // ImportState implements server.GatewaySession.
 func (s *session) ImportState(state server.SessionState) {
+	if state.RefusedSlots != "" {
+		s.refusals.addEncodedSlots(state.RefusedSlots, s.client.MeasureWaitingInput())
+	}
 	if s.isOrphaned = state.IsOrphaned; state.InputAge > 0 {
 		s.WatchInput()
 		s.arrivals.sampleTime -= state.InputAge

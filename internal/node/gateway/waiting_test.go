@@ -147,3 +147,20 @@ func TestOrphanWaitsForALeaderUnlessConnectionsAreScarce(t *testing.T) {
 	require.True(t, c.session.IsClosed())
 	require.Empty(t, s.backend.watchedSessions)
 }
+
+func TestRefusalReachesTheWritesThatPassToASuccessor(t *testing.T) {
+	s := newSimulation(t, 1)
+	previous, next := s.clients[0], s.clients[1]
+	previous.waitingOffset, next.waitingOffset = 200, 100
+	s.queueOperation(previous, routing.PlainWrite, 0).cancelCause = errLateWrite
+	previous.session.RunQueue()
+	s.runFor(time.Second)
+	next.session.ImportState(previous.session.ExportState())
+	for _, next.inputOffset = range []int64{0, 100} {
+		s.queueOperation(next, routing.PlainWrite, 0)
+		s.queueOperation(next, routing.PlainWrite, 1)
+	}
+	next.session.RunQueue()
+	s.runFor(time.Second)
+	require.Equal(t, []string{"-TRYAGAIN", "+2", "+3", "+4"}, next.listOutcomes())
+}

@@ -22,7 +22,7 @@ type permission struct {
 }
 
 // permissionAliases holds the commands that a rule allows under another name.
-var permissionAliases = map[string]string{"revision": "watch", "feeds": "xread", "feedread": "xread", shardScriptName: "script"}
+var permissionAliases = map[string]string{"revision": "watch", "asking": "xread", "feeds": "xread", "feedread": "xread", shardScriptName: "script"}
 
 // assignPermissions derives the permission from the row, so that a new command is restricted without further code.
 func (c *command) assignPermissions(topLevelName string) {

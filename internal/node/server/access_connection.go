@@ -23,7 +23,7 @@ func (c *connection) checkAccess(command *command, arguments [][]byte) (err erro
 		c.server.counters.ForbiddenRequests++
 		c.recordRefusal(findCommand(arguments[0]), err)
 		if command.name == "watch" { // Its transaction must not run unconditionally.
-			c.ensureTransaction().isAborted = true
+			_, _ = c.ensureTransaction().addWatchedKeys(arguments[1:]) // An error has aborted it.
 		}
 	}
 	return err

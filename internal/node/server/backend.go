@@ -93,6 +93,8 @@ type SessionState struct {
 	InputAge time.Duration
 	// IsOrphaned is true if the client has closed while a request waited.
 	IsOrphaned bool
+	// RefusedSlots lists, in two bytes each, the slots for which the writes in the unparsed input follow a refused one.
+	RefusedSlots string
 }
 
 // DataRequest is a valid read or write. It and its slices are valid only during Session.QueueRequest.

@@ -60,6 +60,8 @@ type connection struct {
 
 	// wasMultiAlone is isSentAlone for the last MULTI. mayNameLostScript is true if a predecessor has not passed all of its scripts.
 	wasMultiAlone, mayNameLostScript bool
+	// withholdsQueuedReply is precedesWatchedExec until that EXEC is dispatched, within the same parseRequest.
+	withholdsQueuedReply bool
 
 	// streamRead is the unanswered XREAD, or nil.
 	streamRead *streamRead
@@ -137,8 +139,11 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 		if c.followingInput = nil; errors.Is(err, errNeedsMoreInput) {
 			return 0
 		} else if err != nil {
+			c.addWithheldReply()
 			c.addError(err)
 			c.isEnding = c.isEnding || isIncarnationCheck(arguments)
+		} else if c.withholdsQueuedReply {
+			consumed += c.parseRequest(input[consumed:])
 		}
 	}
 	return consumed

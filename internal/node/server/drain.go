@@ -49,6 +49,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewBoolField(11, func(s *connectionState) *bool { return &s.session.IsOrphaned }),
 	wire.NewBoolField(12, func(s *connectionState) *bool { return &s.areScriptsPassed }),
 	wire.NewBoolField(13, func(s *connectionState) *bool { return &s.wasMultiAlone }),
+	wire.NewStringField(14, func(s *connectionState) *string { return &s.session.RefusedSlots }),
 }
 
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.

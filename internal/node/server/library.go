@@ -6,16 +6,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
+// PipeliningGatewayName follows the name leasekv-gateway, which a node of 0.4.0 keeps.
+const PipeliningGatewayName = "leasekv-gateway-pipelining"
+
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
-	"node-redis":      {ResendsSeparately: true, RoutesMultiSeparately: true},
-	"go-redis":        {SplitsAtClose: true, SplitsAtTimeout: true, RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true},
-	"rueidis":         {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
-	"redis-py":        {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
-	"ioredis":         {DemotesMasterLate: true, RoutesMultiSeparately: true},
-	"leasekv-gateway": {ResendsUncertainWrites: true},
-	"jedis":           {ResumesWrites: true, RoutesMultiSeparately: true},
-	"se.redis":        {ResumesWrites: true, RoutesMultiSeparately: true},
+	"node-redis":          {ResendsSeparately: true, RoutesMultiSeparately: true},
+	"go-redis":            {SplitsAtClose: true, SplitsAtTimeout: true, RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true},
+	"rueidis":             {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
+	"redis-py":            {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
+	"ioredis":             {DemotesMasterLate: true, RoutesMultiSeparately: true},
+	"leasekv-gateway":     {ResendsUncertainWrites: true},
+	PipeliningGatewayName: {ResendsUncertainWrites: true, ResendsLostPipelines: true},
+	"jedis":               {ResumesWrites: true, RoutesMultiSeparately: true},
+	"se.redis":            {ResumesWrites: true, RoutesMultiSeparately: true},
 }
 
 // libraryEvidence ranks the signs of a library. None replaces a stronger one.
@@ -33,10 +37,9 @@ const (
 	evidenceKnownName
 )
 
-// setLibrary has no effect on a gateway, whose replies need no rules.
+// setLibrary records only evidence on a gateway, whose replies need no rules.
 func (c *connection) setLibrary(library session.Library, evidence libraryEvidence) {
-	if c.node != nil && evidence >= c.libraryEvidence {
-		c.libraryEvidence = evidence
+	if c.libraryEvidence = max(c.libraryEvidence, evidence); c.node != nil && evidence == c.libraryEvidence {
 		c.node.SetLibrary(library)
 	}
 }

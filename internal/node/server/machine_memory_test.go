@@ -196,3 +196,14 @@ func TestEveryWriteMeetsTheSameRulesInATransaction(t *testing.T) {
 	}
 	require.Len(t, refusalCounts, 3)
 }
+
+func TestOnlyAPipeliningGatewayHasNoWriteExecutedBehindOOM(t *testing.T) {
+	for name, expected := range map[string]string{"leasekv-gateway": ":1", PipeliningGatewayName: "-TRYAGAIN ..."} {
+		var limited limitedReplica
+		client := startCommittingHarness(t, limited.wrapReplica).connectClient()
+		client.runScript("SET b 100 => +OK")
+		limited.isLowOnMemory.Store(true)
+		client.sendCommands("CLIENT SETINFO LIB-NAME "+name, "DEBIT b 1 first", "DEL b")
+		client.expectReplies("+OK", "-OOM low on memory", expected)
+	}
+}

@@ -119,7 +119,9 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 	if t.commandCount++; t.commandCount > maxTransactionCommands || t.getSize() > maxTransactionSize {
 		return errTransactionSize
 	}
-	c.addReply([]byte("+QUEUED\r\n"))
+	if c.withholdsQueuedReply = c.precedesWatchedExec(); !c.withholdsQueuedReply {
+		c.addReply([]byte(queuedReply))
+	}
 	return nil
 }
 
@@ -160,11 +162,13 @@ func runExec(c *connection, arguments [][]byte) error {
 		c.addReply(filter(nil, resp.AppendArrayHeader(nil, 0)))
 		return nil
 	}
-	if c.awaitsLocalCommands = len(localCommands) > 0; c.wasMultiAlone && c.isSentAlone(arguments, "EXEC") {
+	if c.awaitsLocalCommands = len(localCommands) > 0; c.withholdsQueuedReply {
+		filter = c.prefixWithheldReply(filter)
+	} else if c.wasMultiAlone && c.isSentAlone(arguments, "EXEC") {
 		filter = c.closeIfUncertain(filter)
 	}
 	err := c.queueBatch(t.watches.appendArguments([][]byte{[]byte("EXECBATCH"), t.dataCommands}), filter)
-	c.awaitsLocalCommands = c.awaitsLocalCommands && err == nil
+	c.awaitsLocalCommands, c.withholdsQueuedReply = c.awaitsLocalCommands && err == nil, c.withholdsQueuedReply && err != nil
 	return err
 }
 

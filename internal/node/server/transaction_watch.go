@@ -52,13 +52,22 @@ func (w *watchSet) appendArguments(arguments [][]byte) [][]byte {
 	return arguments
 }
 
-func runWatch(c *connection, arguments [][]byte) (err error) {
+// addWatchedKeys returns copies of keys. Each aborts the transaction until a WATCH has read its revision.
+func (t *transaction) addWatchedKeys(keys [][]byte) ([]string, error) {
+	copies := t.watches.addKeys(keys)
+	if len(t.watches.revisions) > maxWatchedKeys || t.getSize() > maxTransactionSize {
+		t.isAborted, t.watches.revisions, t.watches.size = true, nil, 0
+		return nil, errTransactionSize
+	}
+	return copies, nil
+}
+
+func runWatch(c *connection, arguments [][]byte) error {
 	t := c.ensureTransaction()
 	watches := &t.watches
-	keys := watches.addKeys(arguments[1:])
-	if len(watches.revisions) > maxWatchedKeys || t.getSize() > maxTransactionSize {
-		t.isAborted, watches.revisions, watches.size = true, nil, 0
-		return errTransactionSize
+	keys, err := t.addWatchedKeys(arguments[1:])
+	if err != nil {
+		return err
 	}
 	arguments[0] = []byte("REVISION")
 	if err = c.locateKeys(commandsByName["revision"], arguments); err != nil {

@@ -14,9 +14,39 @@ import (
 // uncertainWritePrefix begins the error of a write that may have executed. Other errors with that code stand for a refusal.
 const uncertainWritePrefix = "-UNCERTAIN the write may"
 
+const execRequest, queuedReply = "*1\r\n$4\r\nEXEC\r\n", "+QUEUED\r\n"
+
 // isSentAlone reports whether the client waits for the reply to the request that is being dispatched, which has that name in RESP2.
 func (c *connection) isSentAlone(arguments [][]byte, name string) bool {
 	return c.version == resp.Version2 && len(c.followingInput) == 0 && string(arguments[0]) == name
+}
+
+// precedesWatchedExec reports whether the command that is being queued could be the last of a transaction in a pipeline of phpredis.
+// That looks like a transaction of a redis-py that sends no name, so it needs a reply that both report correctly.
+func (c *connection) precedesWatchedExec() bool {
+	return c.version == resp.Version2 && len(c.transaction.watches.revisions) > 0 && c.libraryEvidence < evidenceKnownName &&
+		bytes.HasPrefix(c.followingInput, []byte(execRequest))
+}
+
+// addWithheldReply precedes an error of EXEC that passes no filter.
+func (c *connection) addWithheldReply() {
+	if c.withholdsQueuedReply {
+		c.withholdsQueuedReply = false
+		c.addReply([]byte(queuedReply))
+	}
+}
+
+// prefixWithheldReply returns a filter for EXEC that also answers the command before it. If the outcome is uncertain, both get that
+// error, at the first of which phpredis raises an exception. It leaves the second unread, so the connection ends.
+func (c *connection) prefixWithheldReply(filter session.ReplyFilter) session.ReplyFilter {
+	c.awaitsLocalCommands = true
+	return func(output, reply []byte) []byte {
+		if c.awaitsLocalCommands = false; !bytes.HasPrefix(reply, []byte(uncertainWritePrefix)) {
+			return filter(append(output, queuedReply...), reply)
+		}
+		c.isEnding = true
+		return append(append(output, reply...), reply...)
+	}
 }
 
 // closeIfUncertain returns a filter for EXEC that ends the connection in place of that error. No later request may start before it.

@@ -36,3 +36,31 @@ func TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed(t *testing.T) {
 	}
 	require.Equal(t, 1, dialCount)
 }
+
+func TestWatchThatWasRefusedAbortsATransactionUntilItIsRepeated(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startCommittingHarness(t).trackChanges()
+	connection := respconn.Conn{Address: h.address, Dial: respconn.NewSecureDialer(respconn.DialTCP, directory.GetOperatorSource())}
+	defer connection.Close()
+	confirmUsers := func(remaining time.Duration) {
+		store.ConfirmUsersUntil(time.Now().Add(remaining))
+		store.ReloadFiles(slog.New(slog.DiscardHandler))
+		h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	}
+	executeCommand := func(arguments ...string) string {
+		reply, err := connection.Execute(t.Context(), arguments...)
+		require.NoError(t, err)
+		return string(reply.Bytes)
+	}
+	for nextKey, expected := range map[string]string{"b": "+OK\r\n", "{b}other": errExecAborted.Error()} {
+		confirmUsers(time.Hour)
+		require.Equal(t, "PONG", executeCommand("PING"))
+		confirmUsers(-time.Second)
+		require.Equal(t, errUnconfirmedUsers.Error(), executeCommand("WATCH", "b"))
+		confirmUsers(time.Hour)
+		require.Equal(t, "OK", executeCommand("WATCH", nextKey))
+		executeCommand("MULTI")
+		executeCommand("SET", "b", "1")
+		require.Equal(t, expected, executeCommand("EXEC"))
+	}
+}

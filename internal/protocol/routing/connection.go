@@ -294,6 +294,12 @@ func (c *Connection[P]) getMaxSilence() time.Duration {
 
 func (c *Connection[P]) closeAfterSilence() { c.HandleClose(fmt.Errorf("no reply for %v", c.silence)) }
 
+// Retire makes the next requests take a new connection. It may follow a result of HandleReply.
+func (c *Connection[P]) Retire() {
+	c.retireConnection()
+	c.ResumeSending()
+}
+
 // retireConnection sends no more requests on c, and closes the connection unless replies still arrive.
 func (c *Connection[P]) retireConnection() {
 	if c.isRetired = true; c.isActive {

@@ -23,6 +23,9 @@ type Library struct {
 	// ResendsUncertainWrites is true if the library resends a write after UNCERTAIN. Its connection then writes in one
 	// term only, because a write of a later term could commit although the uncertain one before it was dropped.
 	ResendsUncertainWrites bool
+	// ResendsLostPipelines is true if the library resends writes whose replies were lost, and expects them to keep their order. Nothing
+	// remembers an OOM, so its connection executes no write behind one.
+	ResendsLostPipelines bool
 	// RefreshesMapLate is true if the library keeps sending to a node for up to 1 s after its MOVED, and fails
 	// those writes if the node has exited.
 	RefreshesMapLate bool

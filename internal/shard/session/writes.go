@@ -55,7 +55,10 @@ func (s *Session) runHeadWrite() bool {
 		s.answerHead(append(*s.output, s.queue.head.program.result.Reply...))
 		s.RestartTimeout()
 	case errors.Is(err, errOutOfMemory):
-		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
+		// Clients do not resend after they have read OOM, so the writes behind this one, such as deletes, can proceed.
+		if s.library.ResendsLostPipelines {
+			s.recordRefusal("")
+		}
 		s.failHead(err.Error())
 	case errors.Is(err, replica.ErrFeatureVersion):
 		s.failHead("ERR " + err.Error())
