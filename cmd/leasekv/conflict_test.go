@@ -13,7 +13,10 @@ import (
 
 // The write "erased" is the last batch of its holder, which is killed at once.
 func TestOperatorChoosesOneOfConflictingHistories(t *testing.T) {
-	useOwnLogs(t)
+	runWithEachLog(t, testOperatorChoosesOneOfConflictingHistories)
+}
+
+func testOperatorChoosesOneOfConflictingHistories(t *testing.T) {
 	for _, keptValue := range []string{"erased", "forked"} {
 		t.Run(keptValue, func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{})
@@ -22,7 +25,7 @@ func TestOperatorChoosesOneOfConflictingHistories(t *testing.T) {
 			writeKey(t, cluster.Admin, 0, "common")
 			waitUntilHealthy(t, cluster.Admin)
 			require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[2:]))
-			rollBack := captureSegments(t, cluster.Directory.GetNodeDirectory(nodes[1].ID))
+			rollBack := captureMachine(t, cluster, nodes[1])
 			writeKey(t, cluster.Admin, 0, "erased")
 			removeBootRecords(t, cluster.Admin, nodes[1])
 			require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[:2]))
@@ -55,11 +58,14 @@ func TestOperatorChoosesOneOfConflictingHistories(t *testing.T) {
 }
 
 func TestRedirectsNameTheIntactLeaderAfterAFork(t *testing.T) {
-	useOwnLogs(t)
+	runWithEachLog(t, testRedirectsNameTheIntactLeaderAfterAFork)
+}
+
+func testRedirectsNameTheIntactLeaderAfterAFork(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	location, forked, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes[:1], testcluster.NewContext(t)
 	writeKey(t, cluster.Admin, 0, "common")
-	rollBack := captureSegments(t, cluster.Directory.GetNodeDirectory(forked[0].ID))
+	rollBack := captureMachine(t, cluster, forked[0])
 	for _, machine := range []string{"m2=127.0.0.1", "m3=127.0.0.1"} {
 		testcluster.RequireSuccess(t, "member", "add", location, "--shard=0", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), machine)
 	}

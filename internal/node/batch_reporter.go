@@ -29,6 +29,7 @@ func (r *batchReporter) reportNewBatches() {
 	if !r.detector.BeginReport(n.replica) {
 		return
 	}
+	n.identity.recordLogEnd()
 	for id := range n.network.connectionTimes {
 		r.sendReport(id)
 	}

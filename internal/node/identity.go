@@ -17,8 +17,8 @@ import (
 // identityStore connects the machine's identity file to the node. Without a file, its machine stays the zero value.
 type identityStore struct {
 	node *node
-	// file is nil without Options.IdentityFile.
-	file *recordFile
+	// file and logEnds are nil without Options.IdentityFile.
+	file, logEnds *recordFile
 	// incarnationLock is held from the first recordNode. Only the writer of file sets it.
 	incarnationLock *os.File
 	// machine is the content as of this node's last update. updateMutex orders those.
@@ -31,7 +31,7 @@ func (n *node) openIdentityStore() (err error) {
 	var machine identity.Machine
 	if path := n.options.IdentityFile; path != "" {
 		n.closeFunctions = append(n.closeFunctions, n.identity.releaseIncarnation)
-		n.identity.file = n.newRecordFile(string(path))
+		n.identity.file, n.identity.logEnds = n.newRecordFile(string(path)), n.newRecordFile(path.GetLogEndDirectory())
 		machine, err = path.LoadMachine()
 	}
 	n.identity.machine.Store(&machine)

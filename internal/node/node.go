@@ -179,6 +179,7 @@ func (n *node) openStorage() (err error) {
 			Directory:           n.options.DataDirectory,
 			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
 			CheckDirectory:      n.identity.checkDirectory,
+			LoadLogEnd:          n.identity.loadLogEnd,
 			RecoveryID:          n.options.RecoveryID,
 			AllowsEmptyRecovery: n.options.AllowsEmptyRecovery,
 			Logger:              n.logger,
@@ -341,6 +342,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	n.loop.SkipProcessWhile(func() bool { return (n.faults == nil || !n.faults.IsLagging()) && n.server.FinishIdleIteration() })
 	n.loop.ObserveIterations(n.observeIteration)
 	err := n.loop.Run(process)
+	n.identity.recordLogEnd()
 	if err = cmp.Or(n.fatalErr, err); err != nil {
 		return err
 	}

@@ -65,14 +65,18 @@ func (n *node) newRecordFile(path string) *recordFile {
 	return f
 }
 
-// loadContent reports whether decode has accepted the content. An unreadable file counts as no evidence.
 func (f *recordFile) loadContent(decode func([]byte) error) bool {
-	data, err := os.ReadFile(f.path)
+	return loadRecord(f.logger, f.path, decode)
+}
+
+// loadRecord reports whether decode has accepted the content of path. An unreadable file counts as no evidence.
+func loadRecord(logger *slog.Logger, path string, decode func([]byte) error) bool {
+	data, err := os.ReadFile(path)
 	if err == nil {
 		err = decode(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		f.logger.Warn("ignoring an unreadable record of the cluster's history", "file", f.path, "error", err)
+		logger.Warn("ignoring an unreadable record of the cluster's history", "file", path, "error", err)
 	}
 	return err == nil
 }
@@ -99,6 +103,7 @@ func (f *recordFile) scheduleWrite(write func() error) {
 func (f *recordFile) runPendingWrites() {
 	var write func() error
 	var retry <-chan time.Time
+	var warningTime time.Time
 	for {
 		select {
 		case write = <-f.pending:
@@ -109,7 +114,10 @@ func (f *recordFile) runPendingWrites() {
 		}
 		retry = nil
 		if err := write(); err != nil {
-			f.logger.Warn("cannot store a record of the cluster's history", "file", f.path, "error", err)
+			if time.Since(warningTime) >= recordWriteRetryInterval {
+				warningTime = time.Now()
+				f.logger.Warn("cannot store a record of the cluster's history", "file", f.path, "error", err)
+			}
 			retry = time.After(recordWriteRetryInterval)
 		}
 	}

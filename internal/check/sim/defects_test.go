@@ -23,7 +23,7 @@ var serviceDefects = []*bool{
 	&defect.SharedLeaseKept, &defect.SharedReadIgnoresLock, &defect.SharedReadIgnoresPending,
 	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner, &defect.SharedReadIgnoresMode, &defect.SharedReadIgnoresWindow,
 	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
-	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored, &defect.AnyGrantReplayed,
+	&defect.RecordedGrantIgnored, &defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored, &defect.AnyGrantReplayed,
 	&defect.ClosedGrantAcknowledges, &defect.ServiceCommitUnpublished, &defect.ServiceIgnoresOwner, &defect.ServiceAcksBeforeSync,
 	&defect.ServiceCountsUnsynced, &defect.GrantKeptInNewTerm, &defect.CloseDropsRecords, &defect.QuerySkipsConsumption,
 	&defect.ReadIgnoresServiceCommit, &defect.ServiceAckRenewsLease, &defect.SharedReadIgnoresService, &defect.EarlierReaderRoundCounts,

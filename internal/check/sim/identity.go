@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -24,6 +26,21 @@ func (n *node) checkJoin(offered, assigned raft.HistoryID) error {
 	return n.getMachine().CheckJoin(n.id, offered, assigned, 0)
 }
 
+func (n *node) loadLogEnd(id storage.DirectoryID) storage.LogEnd { return n.logEnds[id] }
+
+// recordLogEnd has no lag, so every run proves that no record makes an intact node recover.
+func (n *node) recordLogEnd() {
+	if n.isLoaded() {
+		n.logEnds[n.process.store.GetDirectoryID()] = n.process.store.GetLogEnd()
+	}
+}
+
+func (n *node) dropLogEnds() {
+	if n.identityFile == nil {
+		clear(n.logEnds)
+	}
+}
+
 // applyIdentityFile suspends a node that its machine contradicts, and otherwise records its directory.
 func (n *node) applyIdentityFile() {
 	if n.identityFile == nil {
@@ -37,11 +54,13 @@ func (n *node) applyIdentityFile() {
 }
 
 // identityScenarios exceed the faults that a shard tolerates without identity files.
-var identityScenarios = []func(*cluster){(*cluster).checkForeignDirectories, (*cluster).checkReplacedDirectories, (*cluster).checkForeignLeader}
+var identityScenarios = []func(*cluster){
+	(*cluster).checkForeignDirectories, (*cluster).checkReplacedDirectories, (*cluster).checkForeignLeader, (*cluster).checkRolledBackMachines,
+}
 
 // checkIdentityFiles runs scenario on a new cluster whose machines have identity files. It must first converge after a power loss.
 func (c *cluster) checkIdentityFiles(scenario func(*cluster)) {
-	bound := newCluster(c.random.Uint64(), c.settings, Options{})
+	bound := newCluster(c.random.Uint64(), c.settings, Options{UsesService: c.options.UsesService, UsesSequencing: c.options.UsesSequencing})
 	defer bound.closeNodes()
 	if violation := bound.catchViolation(func() {
 		for _, n := range bound.nodes {
@@ -111,6 +130,40 @@ func (c *cluster) checkReplacedDirectories() {
 		n.isDamaged, n.mayBeSuperseded = true, true
 	}
 	c.requireNoLeader("a directory that it has replaced since")
+}
+
+// checkRolledBackMachines rolls every machine back by one write, at block level and across a reboot. It then restores the same images again.
+func (c *cluster) checkRolledBackMachines() {
+	commitWrite := func() {
+		leader := c.findLeader()
+		if leader == nil {
+			c.reportViolation(CheckLiveness, "no node leads:%s", c.describeNodes())
+		}
+		index := leader.process.replica.GetStatus().LastIndex + 1
+		c.sendWrite(&writeAttempt{write: c.registerWrite(newSetCommand("x", fmt.Append(nil, index))), node: leader})
+		for _, n := range c.nodes {
+			if !c.pollUntil(c.scaleTimeout(3), func() bool { return c.hasCaughtUp(n, index) }) {
+				c.reportViolation(CheckLiveness, "%v has not applied index %d:%s", n, index, c.describeNodes())
+			}
+		}
+	}
+	// These writes open the grants, so that only the shared logs may hold the erased one.
+	for range 3 {
+		commitWrite()
+	}
+	var images []machineImage
+	for _, n := range c.nodes {
+		images = append(images, n.captureMachineImage())
+	}
+	commitWrite()
+	for range 2 {
+		for index, n := range c.nodes {
+			n.endProcess(exitPowerLoss, 0)
+			n.rollBackMachine(images[index])
+			n.isDamaged = true
+		}
+		c.requireNoLeader("a volume that lacks a recorded write")
+	}
 }
 
 // checkForeignLeader empties a node whose machine belongs to another incarnation than the others.

@@ -26,6 +26,7 @@ func (n *node) captureMachineImage() machineImage {
 func (n *node) rollBackMachine(image machineImage) {
 	// The peers rightly take this node for a copy.
 	n.echoedReport = echoedReport{}
+	n.dropLogEnds()
 	n.disk.RollBack(dataDirectory, image.directory)
 	for _, log := range image.sharedLogs {
 		n.disk.GetServiceVolume().RollBack(log.path, log.image)

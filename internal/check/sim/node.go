@@ -70,6 +70,8 @@ type node struct {
 	isForeign bool
 	// identityFile is that of the machine. It is nil except in checkIdentityFiles.
 	identityFile *identity.Machine
+	// logEnds is beside identityFile. Without that file it is dropped at each damage, so that the other defenses stay tested.
+	logEnds map[storage.DirectoryID]storage.LogEnd
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
 	maxSentTerm  raft.Term
 	maxSentIndex raft.Index
@@ -124,6 +126,7 @@ func (c *cluster) newNode(id raft.NodeID, members raft.Membership) *node {
 	n := &node{
 		cluster: c, id: id, members: members, timing: c.settings.Timing,
 		clock: nodeClock{now: &c.now}, disk: vfs.NewMemory(uint64(c.random.Uint32())), restartDelay: never,
+		logEnds: map[storage.DirectoryID]storage.LogEnd{},
 	}
 	n.clock.resetOrigin(c.random)
 	n.clock.setRate(1)
@@ -189,9 +192,12 @@ func (n *node) startProcess() {
 	} else if !n.keepsRecoverFlag || n.isForeign {
 		n.recoveryID = ""
 	}
+	if n.isDamaged {
+		n.dropLogEnds()
+	}
 	store, err := storage.Open(p.addServiceOptions(storage.Options{
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
-		CheckDirectory: n.checkDirectory, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
+		CheckDirectory: n.checkDirectory, LoadLogEnd: n.loadLogEnd, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
 		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()), MaxReplaySize: 2 * int64(c.settings.RetainedLogSize),
 	}))
@@ -301,6 +307,7 @@ func (n *node) runIteration() {
 	p.wakeTime = n.clock.computeWakeTime(p.replica.Process())
 	c.checkLease(n)
 	n.checkBatchReport()
+	n.recordLogEnd()
 	p.runSessions()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)

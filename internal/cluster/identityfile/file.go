@@ -136,7 +136,7 @@ func (p Path) UpdateMachine(update func(identity.Machine) (identity.Machine, err
 	return next, vfs.ReplaceFile(string(p), append(data, '\n'), 0o600)
 }
 
-// RemoveFile fails while a node of the machine runs. A missing file is no error.
+// RemoveFile also removes the recorded log ends. It fails while a node of the machine runs. A missing file is no error.
 func (p Path) RemoveFile() error {
 	lock, err := lockFile(p.getLockPath(), os.O_RDWR, unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
@@ -144,6 +144,9 @@ func (p Path) RemoveFile() error {
 	} else if err == nil {
 		defer lock.Close()
 	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.RemoveAll(p.GetLogEndDirectory()); err != nil {
 		return err
 	}
 	if err := os.Remove(string(p)); errors.Is(err, fs.ErrNotExist) {

@@ -106,6 +106,10 @@ var (
 	ForeignDirectoryVotes bool
 	// UnlistedDirectoryVotes lets a node vote with a directory that it has replaced since.
 	UnlistedDirectoryVotes bool
+	// RecordedLogEndIgnored lets a node vote with a directory that ends before the record in its identity directory.
+	RecordedLogEndIgnored bool
+	// RecordedGrantIgnored compares only the node's own log with that record.
+	RecordedGrantIgnored bool
 	// ForeignLeaderJoined lets an empty node follow a leader of another incarnation than its machine's.
 	ForeignLeaderJoined bool
 	// WipedNodeVotes lets a recovering node vote.
@@ -236,6 +240,8 @@ var Switches = map[string]*bool{
 	"history-unchecked":         &HistoryUnchecked,
 	"foreign-directory-votes":   &ForeignDirectoryVotes,
 	"unlisted-directory-votes":  &UnlistedDirectoryVotes,
+	"recorded-log-end-ignored":  &RecordedLogEndIgnored,
+	"recorded-grant-ignored":    &RecordedGrantIgnored,
 	"foreign-leader-joined":     &ForeignLeaderJoined,
 	"wiped-node-votes":          &WipedNodeVotes,
 	"superseded-node-counts":    &SupersededNodeCounts,

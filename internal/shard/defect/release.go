@@ -26,6 +26,8 @@ const (
 	ReplyBeforeSync         = false
 	ForeignDirectoryVotes   = false
 	UnlistedDirectoryVotes  = false
+	RecordedLogEndIgnored   = false
+	RecordedGrantIgnored    = false
 	ForeignLeaderJoined     = false
 	HistoryUnchecked        = false
 	WipedNodeVotes          = false

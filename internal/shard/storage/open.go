@@ -101,6 +101,9 @@ func (s *Store) inspectDirectory() error {
 	if cause == nil && m.repairCause == "" && s.options.CheckDirectory != nil {
 		cause = s.options.CheckDirectory(m.directoryID, newest.state)
 	}
+	if cause == nil && m.repairCause == "" {
+		cause = s.checkRecordedBatch(m.directoryID, search.batchNumber)
+	}
 	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {
 		isRolledBack := s.bootRecord.checkNewestBatch(search.batchNumber) != nil

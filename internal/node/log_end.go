@@ -1,0 +1,43 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+)
+
+// logEndFieldSize is fixed, so that each record overwrites the whole previous one.
+const logEndFieldSize = 8
+
+func encodeLogEnd(end storage.LogEnd) []byte {
+	return encodeRecord(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, end.Batch), uint64(end.GrantIndex)))
+}
+
+func readLogEnd(reader *wire.Reader) storage.LogEnd {
+	var fields [2 * logEndFieldSize]byte
+	copy(fields[:], reader.ReadFixed(len(fields)))
+	return storage.LogEnd{Batch: binary.LittleEndian.Uint64(fields[:]), GrantIndex: raft.Index(binary.LittleEndian.Uint64(fields[logEndFieldSize:]))}
+}
+
+// loadLogEnd implements storage.Options.LoadLogEnd.
+func (s *identityStore) loadLogEnd(id storage.DirectoryID) (end storage.LogEnd) {
+	if s.logEnds != nil {
+		loadRecord(s.node.logger, s.node.options.IdentityFile.GetLogEndPath(id), func(data []byte) (err error) {
+			end, err = decodeRecord(data, readLogEnd)
+			return err
+		})
+	}
+	return end
+}
+
+// recordLogEnd does not block. It runs with each batch report, and once after the event loop.
+func (s *identityStore) recordLogEnd() {
+	n := s.node
+	if s.logEnds == nil || !n.replica.IsLoaded() {
+		return
+	}
+	id, data := n.store.GetDirectoryID(), encodeLogEnd(n.store.GetLogEnd())
+	s.logEnds.scheduleWrite(func() error { return n.options.IdentityFile.StoreLogEnd(id, data) })
+}
