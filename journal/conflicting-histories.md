@@ -42,6 +42,9 @@ exceeds the 100 ms between the batches of a deferred follower. A shard with fewe
 
 The first plan stored the confirmed index. That fails if the leader is the node that is rolled back: its followers know of the commit, but learn of the confirmation only with the next message. So the commit acknowledgement is stored, and restored without being applied.
 
+A holder that loses power before that batch has the same files as one whose leader died before the entry reached a majority. In that run it must let a new leader replace the entry, so it does in both.
+A record in the identity directory would lag too. The loss also needs a rollback that [no record exposes](bugs/identity-volume-misses-restored-snapshot.md).
+
 Entries that a power loss left uncertain are saved whatever term replaces them. Saving all that a snapshot discards would warn after most power losses, so a snapshot must provably lack them.
 
 ## Tests

@@ -26,3 +26,5 @@ The simulator's fault `reported-copy` begins such a recovery at any moment. With
 **Cost.** One file descriptor for each node, peer protocol version 5, and one frame a second to each member under writes. A rolled-back majority beside a running peer needs `recover`, as it does within one boot.
 
 The expected failure `block_copies_vote_twice` in test/knownissues shows what remains.
+
+**With identity files.** The second machine has none, or a copy from the same instant, whether the volume was moved or copied. The two runs stay identical. A file that lists another directory of the node makes the copy recover.

@@ -18,3 +18,6 @@ It must answer from its lease in the first, and the majority must continue in th
 **Cost.** One poll of an epoll set for each read of a client's socket, and one reading of the wall clock for each lease check.
 
 The expected failure `frozen_leader_stale_read` in test/knownissues shows what remains.
+
+**With gateways and `fast`.** A gateway on the leader's machine stops with it, so it is no witness, and with `fast` it gets quorum reads. A client that is stopped together with the leader is the same pair of runs:
+neither sees the stop, so neither can tell it from a prompt reply. The followers cannot tell that leader from a dead one, so the tolerated stop is always shorter than the failover: 0.7 s with `fast` ([adaptive promises](../adaptive-promise.md)).

@@ -18,7 +18,7 @@
 In the first, node 2 loses power at the instant of the snapshot. In the second it runs on, commits a write with node 1, and is rolled back. It boots at the same time in both. Its volume, with every timestamp, is identical,
 its memory is empty, and node 3 is in the same state. So nodes 2 and 3 act alike. They are an intact majority in the first run and must serve (P5), which in the second is a stale read.
 
-The proof covers only that much. A record on a second device, or peers that remember each other's batch numbers, would catch some such rollbacks: those that spare the device, or go back beyond the last contact. Neither was built.
+The proof covers only that much. A record on a second device, or peers that remember each other's batch numbers, would catch some such rollbacks: those that spare the device, or go back beyond the last contact. Both were built later: [batch reports](block-copies-vote-twice.md), and [a record in the identity directory](identity-volume-misses-restored-snapshot.md).
 
 **Segments overwritten on every holder.** This documented limit was reproduced by restoring the segments of all nodes in place and deleting their boot records. All suspected a rollback, answered each other, and served the old balance. That is no block-level rollback, because evidence exists. Two rules use it:
 

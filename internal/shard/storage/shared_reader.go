@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -29,6 +30,8 @@ type sharedReader struct {
 // sharedScan describes the consecutive complete batches with which a cycle starts.
 type sharedScan struct {
 	items []sharedItem
+	// itemsAfterDamage are from the complete batches that follow damage. They may continue items, or leave a gap.
+	itemsAfterDamage []sharedItem
 	// lastBatch is 0 if there is none.
 	lastBatch uint64
 	writeTime int64
@@ -37,6 +40,14 @@ type sharedScan struct {
 	// damage proves that synced items may be missing. isRollbackSuspected is evidence of that, as in checkWriteTimes.
 	damage              error
 	isRollbackSuspected bool
+}
+
+// listItems includes those after damage, which may have hit only the records of other nodes or of a checkpoint.
+func (s *sharedScan) listItems() []sharedItem {
+	if s.damage == nil {
+		return s.items
+	}
+	return slices.Concat(s.items, s.itemsAfterDamage)
 }
 
 func (r *sharedReader) openLog(fileSystem vfs.FS, path string) (err error) {
@@ -133,7 +144,7 @@ func (r *sharedReader) scanBothFiles(cycle uint64) (sharedScan, error) {
 	} else {
 		next, err = r.scanCycle(cycle+1, 0)
 	}
-	scan.damage = cmp.Or(scan.damage, next.damage)
+	scan.damage, scan.itemsAfterDamage = cmp.Or(scan.damage, next.damage), append(scan.itemsAfterDamage, next.itemsAfterDamage...)
 	// A missing label reads as zeros.
 	label, _ := r.directory.GetLabel()
 	fields := wire.NewReader(label)
@@ -152,18 +163,18 @@ func (s *sharedScan) requireBatch(number uint64) {
 	}
 }
 
-// scanCycle stops after lastBatch, unless that is 0, and at the first damage.
+// scanCycle stops after lastBatch, unless that is 0.
 func (r *sharedReader) scanCycle(cycle, lastBatch uint64) (scan sharedScan, err error) {
-	var assembler batchAssembler
+	var assembler, laterAssembler batchAssembler
 	// The first block is unused, as parseSector requires.
 	nextBatch, nextOffset := getFirstBatch(cycle), int64(firstBatchOffset)
-	isDone := func() bool { return scan.damage != nil || lastBatch != 0 && scan.lastBatch == lastBatch }
+	isDone := func() bool { return lastBatch != 0 && scan.lastBatch == lastBatch }
 	visit := func(current sector, offset int64) {
 		if current.kind == sectorValid && getCycle(current.batchNumber) < cycle {
 			current = sector{kind: sectorBlank}
 		}
 		switch {
-		case isDone():
+		case scan.damage != nil || isDone():
 		case current.kind == sectorCorrupt:
 			scan.damage = formatDamage("the sector at offset %d of cycle %d has a checksum mismatch, or cannot be read", offset, cycle)
 		case current.kind == sectorValid && (current.batchNumber != nextBatch || offset-current.index*vfs.SectorSize != nextOffset):
@@ -171,9 +182,17 @@ func (r *sharedReader) scanCycle(cycle, lastBatch uint64) (scan sharedScan, err 
 		case assembler.addSector(current):
 			scan.lastBatch, scan.writeTime, scan.isTorn = nextBatch, current.getWriteTime(), false
 			nextBatch, nextOffset = nextBatch+1, vfs.RoundUpToBlock(offset+vfs.SectorSize)
-			r.selectItems(&scan, assembler.payload)
+			var decodeErr error
+			if scan.items, decodeErr = r.appendItems(scan.items, assembler.payload); decodeErr != nil {
+				scan.damage = formatDamage("batch %d: %v", scan.lastBatch, decodeErr)
+			}
 		case current.kind == sectorValid:
 			scan.isTorn = true
+		}
+		isExpected := getCycle(current.batchNumber) == cycle && (lastBatch == 0 || current.batchNumber <= lastBatch)
+		if scan.damage != nil && laterAssembler.addSector(current) && isExpected {
+			// The first damage is the one to report.
+			scan.itemsAfterDamage, _ = r.appendItems(scan.itemsAfterDamage, laterAssembler.payload)
 		}
 	}
 	for offset := int64(firstBatchOffset); offset < r.stamps.size && err == nil && !isDone(); offset += transferSize {
@@ -182,13 +201,14 @@ func (r *sharedReader) scanCycle(cycle, lastBatch uint64) (scan sharedScan, err 
 	return scan, err
 }
 
-func (r *sharedReader) selectItems(scan *sharedScan, payload []byte) {
-	for fields := wire.NewReader(payload); fields.Len() > 0; {
-		if item := readSharedItem(&fields); fields.Err() != nil {
-			scan.damage = formatDamage("batch %d: %v", scan.lastBatch, fields.Err())
-		} else if item.directoryID == r.directoryID {
+// appendItems appends the items of the reader's directory in payload.
+func (r *sharedReader) appendItems(items []sharedItem, payload []byte) ([]sharedItem, error) {
+	fields := wire.NewReader(payload)
+	for fields.Len() > 0 {
+		if item := readSharedItem(&fields); fields.Err() == nil && item.directoryID == r.directoryID {
 			item.record = bytes.Clone(item.record)
-			scan.items = append(scan.items, item)
+			items = append(items, item)
 		}
 	}
+	return items, fields.Err()
 }

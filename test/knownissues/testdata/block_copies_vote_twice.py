@@ -3,11 +3,12 @@
 
 The volume of the stopped node 2 is copied. Node 1 and the original start with the cluster file. Node 3 and the copy
 start, without --recover, with a file of other ports, which partitions them from the first two. Those commit a debit.
-two_machines: the copy has no boot record. one_machine: it shares the record, and starts after the debit.
+two_machines: the copy has no boot record, and an identity directory of its own. one_machine: it shares the record, and starts after the debit.
 one_machine_concurrent: it shares the record, and both copies start before any write.
 Control: the copy starts with --recover. Needs root; run it under `unshare -m`.
 """
 
+import os
 import re
 import shutil
 from functools import partial
@@ -43,6 +44,7 @@ def run_scenario(trial: Trial, shares_boot_record: bool, is_concurrent: bool) ->
     def start_copy() -> None:
         if not shares_boot_record:
             remove_boot_records(copy.mount_point)
+            os.environ["LEASEKV_IDENTITY_DIR"] = str(partition.directory / "identity")
         if trial.is_control:
             start_with_recover(partition, 2)
         else:

@@ -3,19 +3,22 @@
 
 Node 2 is on a loop device, whose image is copied. While node 3 is stopped, nodes 1 and 2 commit a debit. Both stop.
 The image is restored, the records in /dev/shm are deleted, and nodes 2 and 3 start without --recover.
-Variant same_boot keeps the records. Control: the image is not restored. Needs root; run it under `unshare -m`.
+Variant same_boot keeps the records. Variant reboot fails only without identity files. Variant last_second fails with
+them too: the image is taken, the debit is committed and node 2 is killed within the interval of its record.
+Control: the image is not restored. Needs root; run it under `unshare -m`.
 """
 
+import time
 from functools import partial
 
 from harness import Cluster, Trial, ViolationError, run_check
-from limits_support import is_wrong_value, remove_boot_records
+from limits_support import is_wrong_value, kill_nodes, remove_boot_records
 from storage_support import MIB, LoopVolume, run_program
 
 VOLUME = "volume/original"
 
 
-def run_scenario(trial: Trial, is_reboot: bool) -> str:
+def run_scenario(trial: Trial, is_reboot: bool, is_last_second: bool = False) -> str:
     cluster = Cluster(trial, "--profile=fixed-1s")
     volume = LoopVolume(trial, cluster.directory / "volume", 200 * MIB, ("mkfs.ext4", "-q", "-b", "4096", "-I", "256"))
     cluster.start_nodes(1, 3)
@@ -30,7 +33,14 @@ def run_scenario(trial: Trial, is_reboot: bool) -> str:
     cluster.start_nodes(2, volume=VOLUME)
     cluster.wait_for_voters(1, 2, 3)
     cluster.stop_nodes(3)
-    cluster.require_reply([1, 40], "DEBIT", "card", "60", "id-1")
+    if is_last_second:
+        # The first write after an idle interval is recorded at once, and starts the next interval.
+        time.sleep(2.5)
+        cluster.require_reply("OK", "SET", "other", "1", node_ids=[1, 2])
+        run_program("cp", str(volume.image_path), f"{volume.image_path}.snapshot")
+    cluster.require_reply([1, 40], "DEBIT", "card", "60", "id-1", node_ids=[1, 2])
+    if is_last_second:
+        kill_nodes(cluster, 2)
     cluster.stop_nodes()
 
     volume.unmount_volume()
@@ -49,4 +59,8 @@ def run_scenario(trial: Trial, is_reboot: bool) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"same_boot": partial(run_scenario, is_reboot=False), "reboot": partial(run_scenario, is_reboot=True)})
+    run_check(__doc__, {
+        "same_boot": partial(run_scenario, is_reboot=False),
+        "reboot": partial(run_scenario, is_reboot=True),
+        "last_second": partial(run_scenario, is_reboot=True, is_last_second=True),
+    })
