@@ -2,8 +2,9 @@ package knownissues
 
 // knownIssues follows the order of docs/known-issues.md.
 var knownIssues = []knownIssue{
-	{script: "block_rollback_across_reboot", variant: "reboot"},
-	{script: "mixed_releases_keep_fork", variant: "old_holder"},
+	{script: "block_rollback_across_reboot", variant: "reboot", lacksIdentityFile: true},
+	{script: "block_rollback_across_reboot", variant: "last_second", isRace: true},
+	{script: "mixed_releases_keep_fork", variant: "old_holder", lacksIdentityFile: true},
 	{script: "mixed_releases_keep_fork", variant: "old_fork"},
 	{script: "block_copies_vote_twice", variant: "two_machines"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
