@@ -53,7 +53,8 @@ type Archiver struct {
 	copySlots *semaphore.Weighted
 	startTime Time
 	// newestClient replaces Options.Client, whose machines may all have been replaced.
-	newestClient atomic.Pointer[adminclient.Client]
+	newestClient  atomic.Pointer[adminclient.Client]
+	configuration configurationWatch
 }
 
 // NewArchiver continues or begins the archive. It refuses that of another incarnation.
@@ -104,6 +105,7 @@ func (a *Archiver) refreshClient(ctx context.Context) *adminclient.Client {
 	known := a.newestClient.Load()
 	newest := backup.FindNewestDocument(ctx, known)
 	a.newestClient.CompareAndSwap(known, newest)
+	a.configuration.observeDocument(a.newestClient.Load().GetDocument())
 	return newest
 }
 
@@ -201,7 +203,7 @@ func (a *Archiver) copyFeed(ctx context.Context, shard int) error {
 
 func (a *Archiver) renewBases(ctx context.Context, shard int) {
 	for interval := pollInterval; clock.SleepUntilDone(ctx, interval); {
-		id, isDue := a.writer.planBase(shard, getCurrentTime().addDuration(-a.BaseInterval))
+		id, isDue := a.writer.planBase(shard, max(getCurrentTime().addDuration(-a.BaseInterval), a.configuration.getMinBaseTime(shard)))
 		if !isDue {
 			continue
 		}
