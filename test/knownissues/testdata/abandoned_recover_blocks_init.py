@@ -4,6 +4,7 @@
 Trigger: an init by LEASEKV_FIRST_RELEASE_BINARY, a build of 0.1.0. Control: an init by this build.
 """
 
+import dataclasses
 import os
 import shutil
 import subprocess
@@ -17,7 +18,8 @@ def run_scenario(trial: Trial) -> str:
     variable = "LEASEKV_FIRST_RELEASE_BINARY"
     if not (released_binary := os.environ.get(variable)):
         raise SetupError(f"{variable} is not set")
-    cluster = MachineCluster(trial, "--profile=fast")
+    cluster = MachineCluster(dataclasses.replace(trial, binary=released_binary), "--profile=fast")
+    cluster.trial = trial
     first_config = cluster.config_path.read_text()
     if not trial.is_control:
         cluster.config_path.write_text(first_config := replace_setting(first_config, "read_mode", '"quorum"'))
