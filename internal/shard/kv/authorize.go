@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -196,12 +197,12 @@ func (s *State) storeAuthorization(command *Command, charged *storedPayment) {
 		current.Status, current.charges = StatusDeclined, current.charges[:0]
 	case charged.isOpenHold || command.TTL > 0:
 		current.Status, charged.Status = StatusApproved, StatusHeld
+		previousDeadline := charged.expiry
 		if command.TTL > 0 {
 			charged.expiry = max(charged.expiry, s.computeKeyExpiry(command.TTL))
 		}
 		if charged != current && s.version >= raft.FeatureVersionCorrections {
-			charged.payload = append(charged.payload[:0], raisedMarker)
-			current.expiry = max(current.expiry, computeRetentionEnd(charged.expiry, command.Retention))
+			s.linkRaise(current, charged, time.Duration(charged.expiry-previousDeadline), command.Retention)
 		}
 		if s.putHold(charged); charged == current {
 			return

@@ -54,7 +54,7 @@ type payment struct {
 	// fingerprint distinguishes a repeat from another command with the same request ID.
 	fingerprint uint32
 	charges     []charge
-	// payload is the hold ID of a raise, the value that a SET has returned, or raisedMarker.
+	// payload is the hold ID of a raise, the value that a SET has returned, or the raiseList of a hold.
 	payload []byte
 
 	// These describe the first reply. numbers holds its integers that the other fields lack.
@@ -65,10 +65,6 @@ type payment struct {
 	// keyBuffer holds the decoded keys of charges.
 	keyBuffer []byte
 }
-
-// raisedMarker is the payload of a hold whose raises are remembered until its deadline, plus the retention. So is the hold, even if it
-// ends earlier: otherwise the void of such a raise could lower a new hold with the same ID.
-const raisedMarker = 1
 
 // resetFields empties p, and keeps its buffers.
 func (p *payment) resetFields(kind paymentKind) {
