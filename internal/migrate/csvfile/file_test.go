@@ -97,6 +97,19 @@ func TestAlteredOrAmbiguousRowIsReportedWithItsLine(t *testing.T) {
 	}
 }
 
+func TestRowsBetweenStrayQuotesAreNotOmitted(t *testing.T) {
+	for _, content := range []string{
+		"key\tvalue\tnote\na\t1\t\"\nb\t2\tx\nc\t3\t\"\nd\t4\ty\n", "note;key;value\r\n\";a;1\r\n\";b;2\r\n", "key,note,value\ra,\"Big,1\rb,5\",2\r",
+	} {
+		_, err := parseContent(t, content, Options{})
+		require.ErrorContains(t, err, "line 2: a quoted field spans lines", content)
+	}
+	for _, content := range []string{"key,value,note\na,1,\"Main St, 5\nParis, France, Europe\"\n", "note,key,value\n\"two\nlines\",a,1\n"} {
+		_, err := parseContent(t, content, Options{})
+		require.NoError(t, err, content)
+	}
+}
+
 func TestUnusableFileIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
 		"": "no row", "key,value\n": "no row", "PK\x03\x04": "workbook", "a;1,50\n": "--delimiter", "Karte,Betrag\na,1\n": "--key-column",
