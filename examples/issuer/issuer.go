@@ -147,7 +147,9 @@ func formatSettlement(settlement *client.Settlement) string {
 }
 
 // The freezes of a card are the fields of one hash. An ended one leaves a key, so that its repeat cannot begin it again.
+// A marker that was created by SET holds the ID of one freeze, which becomes a field.
 const (
+	convertScript  = `if redis.call('type', KEYS[1]).ok == 'string' then redis.call('hset', KEYS[1], redis.call('getdel', KEYS[1]), 1) end `
 	freezeScript   = `if redis.call('exists', KEYS[2]) == 0 then redis.call('hset', KEYS[1], ARGV[1], 1) end`
 	unfreezeScript = `redis.call('hdel', KEYS[1], ARGV[1]) redis.call('set', KEYS[2], 1, 'ex', ARGV[2])`
 )
@@ -163,7 +165,7 @@ func (s *issuer) unfreezeCard(ctx context.Context, m *message) (string, error) {
 
 func (s *issuer) changeFreeze(ctx context.Context, m *message, script, freezeID string) (string, error) {
 	endedKey := m.getFreezeKey() + ":ended:" + freezeID
-	_, err := s.store.Execute(ctx, "EVAL", script, "2", m.getFreezeKey(), endedKey, freezeID, fmt.Sprint((2 * maxMessageAge).Seconds()))
+	_, err := s.store.Execute(ctx, "EVAL", convertScript+script, "2", m.getFreezeKey(), endedKey, freezeID, fmt.Sprint((2 * maxMessageAge).Seconds()))
 	return "done", err
 }
 

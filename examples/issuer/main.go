@@ -60,6 +60,9 @@ func (s *issuer) serveMessages(addresses []string, input io.Reader, output io.Wr
 		} else if err != nil {
 			fmt.Fprintf(output, "%q: invalid: %q\n", m.ID, err)
 			continue
+		} else if decoder.More() {
+			fmt.Fprintf(output, "%q: invalid: the line has text after its message\n", m.ID)
+			continue
 		}
 		answer, err := s.answerMessage(&m)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
@@ -107,5 +108,31 @@ func TestAnswersAfterOverlappingFreezesRefusalsAndChangedLimits(t *testing.T) {
 		line := fmt.Sprintf(`{"type": %q, "id": %q, "time": %q, "account": "7", "card": "42", %s}`, step.messageType, step.id, now.Format(time.RFC3339), step.fields)
 		require.NoError(t, service.serveMessages(addresses, strings.NewReader(line), &actual), line)
 		require.Contains(t, actual.String(), ": "+step.expected, line)
+	}
+}
+
+func TestFreezeThatSetHasStoredCanEnd(t *testing.T) {
+	addresses := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses()
+	store, err := client.Dial(t.Context(), client.Options{Addresses: addresses})
+	require.NoError(t, err)
+	defer store.Close()
+	m := message{Account: "7", Card: "42"}
+	_, err = store.Execute(t.Context(), "SET", m.getFreezeKey(), "fraud")
+	require.NoError(t, err)
+	for _, step := range []struct {
+		fields        string
+		expectedCount int64
+	}{
+		{`"type": "freeze", "id": "holder"`, 1},
+		{`"type": "unfreeze", "id": "u1", "target_id": "holder"`, 1},
+		{`"type": "unfreeze", "id": "u2", "target_id": "fraud"`, 0},
+	} {
+		var actual strings.Builder
+		line := fmt.Sprintf(`{%s, "time": %q, "account": "7", "card": "42"}`, step.fields, time.Now().Format(time.RFC3339))
+		require.NoError(t, (&issuer{hold: time.Hour}).serveMessages(addresses, strings.NewReader(line+line+"\n"+line), &actual))
+		require.Regexp(t, `^"\w+": invalid: the line has text.*\n"\w+": done\n$`, actual.String())
+		reply, err := store.Execute(t.Context(), "EXISTS", m.getFreezeKey())
+		require.NoError(t, err)
+		require.Equal(t, step.expectedCount, reply.Integer, line)
 	}
 }
