@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -44,27 +45,35 @@ func (s *Script) Compile() error {
 	if s.compiled.Load() != nil {
 		return nil
 	}
-	compiled, err := compileSource(string(s.Source))
-	if err != nil {
-		return fmt.Errorf("%s: %.200s", compileErrorPrefix, strings.Join(strings.Fields(err.Error()), " "))
-	}
-	s.compiled.Store(compiled)
-	return nil
+	return s.parseSource(func(statements []ast.Stmt) error {
+		compiled, err := lua.Compile(statements, chunkName)
+		if err == nil {
+			s.compiled.Store(compiled)
+		}
+		return err
+	})
 }
 
-func compileSource(source string) (compiled *lua.FunctionProto, err error) {
+// CheckSyntax is the part of Compile whose time is linear in the size of the source.
+func (s *Script) CheckSyntax() error { return s.parseSource(func([]ast.Stmt) error { return nil }) }
+
+// parseSource passes the rewritten statements to compile.
+func (s *Script) parseSource(compile func([]ast.Stmt) error) (err error) {
 	// The library reports some exceeded limits by a panic.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v", cause)
 		}
+		if err != nil {
+			err = fmt.Errorf("%s: %.200s", compileErrorPrefix, strings.Join(strings.Fields(err.Error()), " "))
+		}
 	}()
-	if strings.HasPrefix(source, "#!") {
-		return nil, fmt.Errorf("%s:1: a line that begins with #! is not supported", chunkName)
+	if bytes.HasPrefix(s.Source, []byte("#!")) {
+		return fmt.Errorf("%s:1: a line that begins with #! is not supported", chunkName)
 	}
-	statements, err := parse.Parse(strings.NewReader(source), chunkName)
+	statements, err := parse.Parse(bytes.NewReader(s.Source), chunkName)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return lua.Compile(new(rewriter).rewriteBlock(statements), chunkName)
+	return compile(new(rewriter).rewriteBlock(statements))
 }

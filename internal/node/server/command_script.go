@@ -62,6 +62,12 @@ func (c *connection) queueScriptChange(arguments [][]byte, program *scriptProgra
 		request.MergeReplies = func([]resp.Reply) []byte { return program.writeReply }
 		return c.session.QueueRequest(&request)
 	case !isKeyword(arguments[0], shardScriptName) && c.node.server.hasOtherLeader():
+		for _, step := range program.steps {
+			if err := step.script.CheckSyntax(); err != nil {
+				scriptCache.RemoveScript(step.script.Digest)
+				return err
+			}
+		}
 		c.addReply(program.writeReply)
 		return nil
 	}

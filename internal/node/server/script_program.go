@@ -53,7 +53,7 @@ func (p *scriptProgram) addStep(command *command, arguments [][]byte) (err error
 			arguments[1] = []byte(step.script.Digest)
 		}
 	} else {
-		err = command.checkScriptable()
+		err = command.checkTransactionStep(arguments)
 	}
 	step.arguments = cloneArguments(arguments)
 	keys, _ := command.keys.appendKeys(nil, step.arguments)
@@ -68,6 +68,16 @@ func (c *command) checkScriptable() error {
 		return nil
 	}
 	return fmt.Errorf("the command '%s' cannot run in a script, or in a transaction with one", c.name)
+}
+
+// checkTransactionStep is checkScriptable for a command beside a script. It also finds the optional request ID of SET.
+func (c *command) checkTransactionStep(arguments [][]byte) error {
+	if c.name == "set" {
+		if write := (kv.Command{Keys: arguments[1:2]}); c.parseWrite(&write, arguments) == nil && len(write.RequestID) > 0 {
+			return errScriptRequestID
+		}
+	}
+	return c.checkScriptable()
 }
 
 // Prepare implements session.Program.

@@ -75,6 +75,8 @@ type programRun struct {
 	overtakenCount int
 	// countedSize is the part of Request.retainedSize that the last run has left.
 	countedSize int
+	// These belong to requestWorker.
+	isInWorkerQueue, isReadyForWorker bool
 	// While isInBackground, another goroutine owns the fields below it.
 	isInBackground, needsBackground bool
 
@@ -149,15 +151,16 @@ func (s *Session) startProgram(run *programRun) error {
 		return nil
 	case run.overtakenCount == maxOvertakenCount:
 		return errOvertaken
-	case run.needsBackground && g.programs.isWorkerBusy:
-		return s.blockNextWrite()
+	case run.needsBackground && s.requestWorker(run) != nil:
+		return errBlocked
 	case s.connection.SuspendIfOverQuota():
+		run.isReadyForWorker = false
 		return errNoReplySpace
 	}
 	state := g.Replica.GetState()
 	if !run.Program.Prepare(state) || SumValueSizes(state, run.Keys) > maxInlineKeysSize {
-		if run.needsBackground = true; g.programs.isWorkerBusy {
-			return s.blockNextWrite()
+		if run.needsBackground = true; s.requestWorker(run) != nil {
+			return errBlocked
 		}
 	}
 	switch err := g.Replica.CopyKeys(&run.copies); {
@@ -182,22 +185,23 @@ func (s *Session) startProgram(run *programRun) error {
 
 func (s *Session) startInBackground(run *programRun) error {
 	programs := &s.group.programs
-	if programs.isWorkerBusy {
-		return s.blockNextWrite()
+	if err := s.requestWorker(run); err != nil {
+		return err
 	}
 	// A program that has never finished may loop, so no write waits for it.
 	if run.overtakenCount == 0 {
 		s.releaseSlot()
+	} else {
+		s.reserveSlot()
 	}
-	programs.isWorkerBusy, run.isInBackground, run.needsBackground = true, true, false
+	programs.isWorkerBusy, run.isInBackground, run.needsBackground, run.isReadyForWorker = true, true, false, false
 	s.group.RunInBackground(func() { run.computeResult(&programs.backgroundWorkspace, false) }, func() {
 		// The worker is still busy, so the next program of this session cannot pass those that wait.
 		if run.isInBackground = false; !s.isClosed {
 			s.RunQueue()
 			s.connection.ScheduleAdvance()
 		}
-		programs.isWorkerBusy = false
-		programs.wakeBlocked()
+		programs.releaseWorker()
 	})
 	return nil
 }
@@ -240,6 +244,8 @@ func (s *Session) proposeEffects(r *Request) error {
 	}
 	r.program.result = ProgramResult{}
 	r.program.overtakenCount++
+	// It has had the worker, and does not wait for it a second time.
+	r.program.needsBackground, r.program.isReadyForWorker = r.program.isInWorkerQueue, r.program.isInWorkerQueue
 	s.reserveSlot()
 	s.group.requestWake()
 	return s.blockNextWrite()

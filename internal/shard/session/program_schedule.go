@@ -17,6 +17,7 @@ type programSchedule struct {
 	inlineWorkspace, backgroundWorkspace *kv.Workspace
 	// isWorkerBusy is true while a program runs in the background. Only one does, which bounds their memory.
 	isWorkerBusy bool
+	workerQueue  []workerRequest
 	reservations map[int]reservation
 	// blocked sessions try their next write again once the state has changed, or isWakeDue is set.
 	blocked   []*Session
