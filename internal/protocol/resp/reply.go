@@ -7,8 +7,11 @@ import (
 
 // Limits on one reply.
 const (
-	MaxReplySize = 64 << 20
-	maxLineSize  = 64 << 10
+	// MaxReplySize exceeds the text of any feed record: 10,000 settlements on 4 KiB of escaped keys take about 130 MB, and copied values about 70 MB.
+	MaxReplySize = 256 << 20
+	// maxExtrapolatedSize bounds the memory that is allocated for elements that have not begun.
+	maxExtrapolatedSize = 64 << 20
+	maxLineSize         = 64 << 10
 )
 
 // Kind is the type of a reply.
@@ -77,7 +80,7 @@ func EstimateReplySize(input []byte) int {
 		}
 	}
 	factor := min(float64(max(header.Count, 1))/float64(max(knownCount, 1)), maxExtrapolation)
-	return min(int(factor*float64(knownSize)), MaxReplySize)
+	return min(int(factor*float64(knownSize)), max(knownSize, maxExtrapolatedSize))
 }
 
 // PopElement removes and returns the first element of an array or map.

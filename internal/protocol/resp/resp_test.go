@@ -227,7 +227,8 @@ func TestEstimateReplySize(t *testing.T) {
 		"*4\r\n:1\r\n$100\r\nab":       2 * 116,
 		"*4\r\n:1\r\n:2":               4 * 8,
 		"*999\r\n$100\r\nab":           16 * 114,
-		"*999\r\n$60000000\r\n":        MaxReplySize,
+		"*999\r\n$60000000\r\n":        64 << 20,
+		"$100000000\r\n":               100000014,
 		"$9223372036854775807\r\nabcd": 0,
 	} {
 		if actual := EstimateReplySize([]byte(input)); actual != expected {

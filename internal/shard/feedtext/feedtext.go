@@ -130,7 +130,7 @@ var effectNames = [...]string{
 }
 
 const (
-	// maxHashTextSize leaves half of resp.MaxReplySize for the rest of a record.
+	// maxHashTextSize leaves half of the largest reply that a client of release 0.4.0 accepts for the rest of a record.
 	maxHashTextSize = 32 << 20
 	// maxFieldOverhead bounds the text of a field, apart from two characters for each byte. Records below minPackedSize cannot reach maxHashTextSize.
 	maxFieldOverhead, minPackedSize = 48, 1 << 20

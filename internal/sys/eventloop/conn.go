@@ -60,6 +60,8 @@ type Conn struct {
 	// Output holds the bytes to send. Append to it and call MarkDirty. The loop removes sent bytes
 	// at the end of an iteration, so an offset into it is valid only within one iteration.
 	Output []byte
+	// InputLimit replaces MaxKeptInputSize if it is higher.
+	InputLimit int
 
 	loop          *Loop
 	fd            int
@@ -304,8 +306,8 @@ func (c *Conn) presentInput(input []byte) {
 	if len(rest) != len(c.keptInput) || len(rest) != len(input) {
 		c.keptInput = append(c.keptInput[:0], rest...)
 	}
-	if len(rest) > MaxKeptInputSize {
-		c.closeWithCause(fmt.Errorf("%w of %d bytes", ErrInputLimit, MaxKeptInputSize))
+	if limit := max(MaxKeptInputSize, c.InputLimit); len(rest) > limit {
+		c.closeWithCause(fmt.Errorf("%w of %d bytes", ErrInputLimit, limit))
 	}
 	c.trackBuffers()
 }
