@@ -78,7 +78,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 			if supervisorFD != 0 {
 				options.Supervisor = os.NewFile(uintptr(supervisorFD), "supervisor")
 			}
-			source.shareUsers(command.Context(), options)
+			source.shareUsers(command.Context(), &options)
 			return gateway.Run(command.Context(), options)
 		},
 	}

@@ -10,6 +10,6 @@ Only the machines of a shard's majority confirm the users. At the start, and 30 
 
 **Cost.** One TLS handshake with each machine every 5 s. A gateway that a firewall keeps from the admin ports, or whose user is below `read-write`, no longer serves. Requests pay nothing.
 
-**Held writes.** A write that a gateway held for a leader executed up to 20 s after the removal. The connection of a removed user now drops its queue. After a revoked secret or a lower role it does not, because a rotation would then make writes uncertain.
+**Held writes.** A write that a gateway held for a leader executed up to 20 s after the removal. The connection of a removed user now drops its queue. After a revoked secret, a lost right to write or changed rules, a drop would make writes uncertain. The gateway instead forbids further attempts, so a write in flight gets its reply, and a held one `TRYAGAIN`.
 
-**Tests.** `TestEveryChangeOfAUserReachesEveryProcess`, `TestOutdatedMachineReadmitsNoRemovedUser`, `TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed`, `TestHeldWriteOfARemovedUserIsDropped`.
+**Tests.** `TestEveryChangeOfAUserReachesEveryProcess`, `TestOutdatedMachineReadmitsNoRemovedUser`, `TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed`, `TestHeldWriteExecutesOnlyIfItsUserKeepsItsAccess`.

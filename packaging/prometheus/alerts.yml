@@ -3,11 +3,14 @@ groups:
   - name: leasekv
     rules:
       - alert: LeasekvShardNotServing
-        # A shard whose machines are all down has no series. Its last samples identify it, and then this alert does.
+        # A shard whose machines are all down has no series of nodes. The other supervisors identify it, or else its last samples, and then this alert.
         expr: >
           count by (job, shard) (
             leasekv_node_up
-            or (last_over_time(leasekv_node_up[5m]) or ALERTS{alertname="LeasekvShardNotServing"}) and on (job) up == 0
+            or (
+              leasekv_shard_configured
+              or (last_over_time(leasekv_node_up[5m]) or ALERTS{alertname="LeasekvShardNotServing"}) unless on (job) leasekv_shard_configured
+            ) and on (job) up == 0
           ) unless on (job, shard) leasekv_lease_remaining_seconds > 0
         # An ordinary failover takes up to two election timeouts.
         for: 20s

@@ -12,6 +12,20 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: critical, shard: "0"}
             exp_annotations: {summary: "No node of shard 0 holds a lease; leasekv status says why."}
+  # The only machine of shard 0 fails, and shard 1 is retired at the same time.
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="leasekv",instance="a"}', values: 1x10 0x30}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="0",node="1"}', values: 1x10 stale}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m2",shard="1",node="2"}', values: 1x10 stale}
+      - {series: 'leasekv_shard_configured{job="leasekv",machine="m2",shard="0"}', values: 1x40}
+      - {series: 'leasekv_shard_configured{job="leasekv",machine="m2",shard="1"}', values: 1x10 stale}
+    alert_rule_test:
+      - alertname: LeasekvShardNotServing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0"}
+            exp_annotations: {summary: "No node of shard 0 holds a lease; leasekv status says why."}
   - interval: 30s
     input_series:
       - {series: 'leasekv_state_diverged{job="leasekv",machine="m1",shard="0",node="1",follower="7"}', values: 1x40}

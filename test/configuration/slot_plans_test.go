@@ -58,11 +58,28 @@ func TestResizeOutlastsItsCommandAndCanBeCancelled(t *testing.T) {
 func (c *cluster) requireMachineCannotMoveSlots() {
 	ctx, machine := testcluster.NewContext(c.t), adminclient.NewMachineClient(c.getClient().GetCluster(), "m1")
 	for _, kind := range []kv.StepKind{kv.StepAdopt, kv.StepBegin, kv.StepOpen, kv.StepCancel, kv.StepFence, kv.StepAssign, kv.StepPurge} {
-		_, err := machine.ConnectShard(ctx, 0).ProposeStep(kv.MoveStep{Kind: kind, ID: configuration.AdoptionID + 99, Slots: slot.Set{{}}})
-		require.ErrorContains(c.t, err, "plans no step")
+		c.requireRefusal("plans no step", func() error {
+			_, err := machine.ConnectShard(ctx, 0).ProposeStep(kv.MoveStep{Kind: kind, ID: configuration.AdoptionID + 99, Slots: slot.Set{{}}})
+			return err
+		})
 	}
 	node := machine.GetCluster().Nodes[0]
-	_, err := machine.RunMove(ctx, node, adminapi.MoveRequest{ID: 100})
-	require.ErrorContains(c.t, err, "has no move 100")
+	c.requireRefusal("has no move 100", func() error {
+		_, err := machine.RunMove(ctx, node, adminapi.MoveRequest{ID: 100})
+		return err
+	})
 	require.ErrorContains(c.t, machine.FoundShard(ctx, node, adminapi.FoundingRequest{Epoch: 1}), "does not start this node")
+}
+
+// requireRefusal repeats sendRequest after another error, such as a timeout or an election on a busy host. One success fails the test.
+func (c *cluster) requireRefusal(expected string, sendRequest func() error) {
+	c.t.Helper()
+	testcluster.WaitUntil(c.t, func() error {
+		err := sendRequest()
+		require.Error(c.t, err, "expected %q", expected)
+		if strings.Contains(err.Error(), expected) {
+			return nil
+		}
+		return fmt.Errorf("expected %q, actual %w", expected, err)
+	})
 }

@@ -1,8 +1,10 @@
 package configuration
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -172,10 +174,28 @@ func TestOperatorCanRevokeItsOwnSecret(t *testing.T) {
 	}
 }
 
-func TestHeldWriteOfARemovedUserIsDropped(t *testing.T) {
-	c, _ := startClusterWithUsers(t, "former")
+func TestHeldWriteExecutesOnlyIfItsUserKeepsItsAccess(t *testing.T) {
+	changes := []struct{ user, command, expected string }{
+		{user: "unchanged"},
+		{"former", "remove former", "WRONGPASS"},
+		{"rotated", "revoke-previous rotated", "WRONGPASS"},
+		{"demoted", "set-role demoted read-only", "NOPERM"},
+		{"restricted", "set-rules restricted --allow=@read", "NOPERM"},
+	}
+	c, _ := startClusterWithUsers(t, "unchanged", "former", "rotated", "demoted", "restricted")
 	client, address := c.getClient(), c.getGatewayAddress("m1")
-	c.waitForReply("OK", address, "former", "SET", "b", "100")
+	files, sockets := security.Directory(c.getPath("operator/security")), map[string]net.Conn{}
+	for _, change := range changes {
+		c.waitForReply("OK", address, change.user, "SET", "{b}"+change.user, "100")
+		source := credentials.NewFileSource(files.GetAuthorityFile(), change.user, files.GetSecretFile(change.user))
+		socket, err := respconn.NewSecureDialer(respconn.DialTCP, source)(t.Context(), address)
+		require.NoError(t, err)
+		defer socket.Close()
+		sockets[change.user] = socket
+	}
+	c.copyFile("operator/security/rotated.secret", "previous.secret")
+	c.requireSuccess("user", "rotate", "rotated")
+	c.copyFile("previous.secret", "operator/security/rotated.secret")
 	nodes := client.GetCluster().GetShardNodes(0)
 	for _, node := range nodes {
 		require.NoError(t, supervisor.Directory(c.getPath(node.Machine)).HoldNode(node.ID))
@@ -184,19 +204,24 @@ func TestHeldWriteOfARemovedUserIsDropped(t *testing.T) {
 	for _, node := range nodes { // A write on a connection that has yet to fail would end uncertain instead of being held.
 		testcluster.WaitForOutput(t, c.supervisors[node.Machine], `"node exited"`)
 	}
-	files := security.Directory(c.getPath("operator/security"))
-	socket, err := respconn.NewSecureDialer(respconn.DialTCP, credentials.NewFileSource(files.GetAuthorityFile(), "former", files.GetSecretFile("former")))(t.Context(), address)
-	require.NoError(t, err)
-	defer socket.Close()
-	_, err = io.WriteString(socket, "SET b 0\r\n")
-	require.NoError(t, err)
-
-	c.requireFailure("user", "remove", "former")
-	c.waitForReply("WRONGPASS", address, "former", "PING")
+	for user, socket := range sockets {
+		_, err := io.WriteString(socket, "SET {b}"+user+" 0\r\n")
+		require.NoError(t, err)
+	}
+	for _, change := range changes[1:] {
+		c.requireFailure(strings.Fields("user " + change.command)...)
+		c.waitForReply(change.expected, address, change.user, "SET", "a", "0")
+	}
 	for _, node := range nodes {
 		require.NoError(t, supervisor.Directory(c.getPath(node.Machine)).ReleaseNode(node.ID))
 	}
-	reply, _ := io.ReadAll(socket) // The gateway may reset the connection.
-	assert.NotContains(t, string(reply), "OK")
-	c.waitForReply("100", address, "admin", "GET", "b")
+	for index, change := range changes {
+		reply, _ := bufio.NewReader(sockets[change.user]).ReadString('\n') // The gateway may reset the connection.
+		if index == 0 {
+			assert.NotEmpty(t, reply)
+			assert.NotContains(t, reply, "access has changed") // On a busy host, the write may time out.
+		} else if assert.NotContains(t, reply, "OK", change.user) {
+			c.waitForReply("100", address, "admin", "GET", "{b}"+change.user)
+		}
+	}
 }

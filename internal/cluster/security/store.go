@@ -79,6 +79,7 @@ func (s *Store) loadState(previous *State) error {
 	if usersErr != nil {
 		users = nil
 	}
+	areUsersUnconfirmed := s.areUsersUnconfirmed() // A confirmation follows its users, so it is read before them.
 	s.loadedUsers = *s.sharedUsers.Load()
 	users = SelectUsers(cmp.Or(users, previous.Users), s.loadedUsers)
 	err := errors.Join(certificatesErr, usersErr)
@@ -88,7 +89,7 @@ func (s *Store) loadState(previous *State) error {
 	}
 	state.Users = new(*users) // A connection detects each new State by this pointer.
 	state.Status = newStatus(state.Certificates, state.Users)
-	state.Status.AreUsersUnconfirmed = s.areUsersUnconfirmed()
+	state.Status.AreUsersUnconfirmed = areUsersUnconfirmed
 	if err != nil {
 		state.Status.ReloadError = err.Error()
 	}

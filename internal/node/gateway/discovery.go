@@ -65,6 +65,9 @@ func (b *backend) verifyIdentity(node routing.Identity, shard int) error {
 
 // AdoptTable implements discovery.Observer.
 func (g *gateway) AdoptTable(table *routing.Table) {
+	if g.options.OnTable != nil {
+		g.options.OnTable(table)
+	}
 	g.postToWorkers(func(w *worker) {
 		w.adoptIncarnation()
 		w.backend.adoptTable(table)

@@ -59,6 +59,8 @@ type Options struct {
 	ReplacesRunning bool
 	// OnReady, unless nil, gets the bound address once the gateway has found its cluster, or after maxDiscoveryDelay.
 	OnReady func(address string)
+	// OnTable, unless nil, gets each new slot map. It must not block.
+	OnTable func(*routing.Table)
 	// Supervisor, unless nil, is the connection of serveSupervisor.
 	Supervisor *os.File
 	server.Settings

@@ -89,7 +89,9 @@ func (s *Server) verifyLogins() {
 		last := len(s.admission.unverified) - 1
 		c := s.admission.unverified[last]
 		s.admission.unverified = slices.Delete(s.admission.unverified, last, last+1)
-		if !c.isEnding && !c.refreshRole() && c.isEnding {
+		if c.isEnding {
+			c.cancelHeldWrites(c.findRole(c.login))
+		} else if !c.refreshRole() && c.isEnding {
 			c.ScheduleAdvance()
 		}
 		// A revoked secret still gets its replies, because a rotation must fail no request. A removed user's waiting writes must not execute.
@@ -150,6 +152,7 @@ func (c *connection) refreshRole() bool {
 		return c.authenticateGateway()
 	}
 	role := c.findRole(c.login)
+	c.cancelHeldWrites(role)
 	c.applyRole(role)
 	if c.isEnding = role == roleConnect; c.streamRead != nil && !c.mayReadFeed() {
 		c.closeAfterReplies()

@@ -31,8 +31,9 @@ func NewClientFromSeeds(ctx context.Context, seeds []string, securityDirectory s
 // NewClientFromOwnSeeds is NewClientFromSeeds, but skips each seed whose cluster checkCluster refuses.
 func NewClientFromOwnSeeds(ctx context.Context, seeds []string, securityDirectory string, checkCluster func(*topology.Cluster) error) (*Client, error) {
 	var failures []error
+	source := GetCredentialSource(&topology.Cluster{SecurityDirectory: securityDirectory})
 	for addresses, index := slices.Clone(seeds), 0; index < len(addresses); index++ {
-		fields, err := fetchInfoFields(ctx, addresses[index], GetCredentialSource(&topology.Cluster{SecurityDirectory: securityDirectory}))
+		fields, err := fetchInfoFields(ctx, addresses[index], source)
 		if nodeAddresses := fields["node_addresses"]; nodeAddresses != "" && index < len(seeds) {
 			addresses = append(addresses, strings.Split(nodeAddresses, ",")...)
 			continue
@@ -40,6 +41,10 @@ func NewClientFromOwnSeeds(ctx context.Context, seeds []string, securityDirector
 		var client *Client
 		if err == nil {
 			client, err = newClientFromNode(ctx, addresses[index], fields, securityDirectory)
+			// A seed may be a load balancer or an alias, at whose host no admin port accepts requests.
+			if _, isUnadopted := errors.AsType[unadoptedError](err); err != nil && !isUnadopted && index < len(seeds) {
+				addresses = appendMemberAddresses(ctx, addresses, addresses[index], source)
+			}
 		}
 		if err == nil {
 			err = checkCluster(client.cluster)
@@ -52,12 +57,34 @@ func NewClientFromOwnSeeds(ctx context.Context, seeds []string, securityDirector
 	return nil, joinErrors(failures)
 }
 
-func fetchInfoFields(ctx context.Context, address string, source credentials.Source) (map[string]string, error) {
+// appendMemberAddresses appends the missing client addresses of one shard in the slot map of seed, if seed returns one.
+func appendMemberAddresses(ctx context.Context, addresses []string, seed string, source credentials.Source) []string {
+	reply, err := executeClientCommand(ctx, seed, source, "CLUSTER", "SLOTS")
+	if err != nil {
+		return addresses
+	}
+	table, err := routing.ParseTable(reply, seed)
+	if err != nil {
+		return addresses
+	}
+	for _, address := range table.Shards[0].Addresses {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func executeClientCommand(ctx context.Context, address string, source credentials.Source, arguments ...string) (resp.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	connection := respconn.Conn{Address: address, Dial: respconn.NewSecureDialer(respconn.DialTCP, source)}
 	defer connection.Close()
-	reply, err := connection.Execute(ctx, "INFO")
+	return connection.Execute(ctx, arguments...)
+}
+
+func fetchInfoFields(ctx context.Context, address string, source credentials.Source) (map[string]string, error) {
+	reply, err := executeClientCommand(ctx, address, source, "INFO")
 	if err != nil {
 		return nil, err
 	}

@@ -105,6 +105,7 @@ func TestPausedOrDeadNodeIsDownAndItsMachineIsLiveButNotReady(t *testing.T) {
 		waitForResponse(t, readinessURL, http.StatusServiceUnavailable, "down: 1 of 2 nodes")
 		waitForResponse(t, formatURL(cluster, follower.Machine, "/livez"), http.StatusOK, "live")
 		waitForSum(t, cluster, 5, 5, "node_up")
+		waitForSum(t, cluster, 3, 3, "shard_configured", `shard="1"`)
 		executeCommand(t, cluster.WaitForLeader(0), "SET", "{b}", "1")
 		waitForSum(t, cluster, 1, unlimited, "replication_lag_entries", fmt.Sprintf(`follower="%d"`, follower.ID))
 

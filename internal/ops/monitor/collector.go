@@ -44,6 +44,20 @@ func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Col
 	})
 }
 
+var shardConfigured = prometheus.NewDesc("leasekv_shard_configured", "A shard of the cluster that has started and is not retired; always 1.", []string{"machine", "shard"}, nil)
+
+// newShardCollector lets an alert tell a retired shard from one whose machines are all down.
+func newShardCollector(machineName string, getCluster func() *topology.Cluster) prometheus.Collector {
+	return collector(func(output chan<- prometheus.Metric) {
+		cluster := getCluster()
+		for shard := range cluster.ShardCount {
+			if !cluster.IsShardStarting(shard) {
+				output <- prometheus.MustNewConstMetric(shardConfigured, prometheus.GaugeValue, 1, machineName, strconv.Itoa(shard))
+			}
+		}
+	})
+}
+
 // collector is an unchecked collector, which describes nothing in advance, because nodes and problems change at run time.
 type collector func(chan<- prometheus.Metric)
 

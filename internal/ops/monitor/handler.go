@@ -49,7 +49,8 @@ func NewHandler(options Options) http.Handler {
 	h := &handler{Options: options, routes: http.NewServeMux()}
 	h.samples.query, h.overview.query, h.machine.query = h.queryMachine, h.queryOverview, options.GetMachineStatus
 	h.addMachineRoutes()
-	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(h.machine.getValue), newNodeCollector(h.samples.getValue)))
+	shardCollector := newShardCollector(options.Machine.Name, func() *topology.Cluster { return h.GetClient().GetCluster() })
+	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(h.machine.getValue), shardCollector, newNodeCollector(h.samples.getValue)))
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
 	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))

@@ -13,3 +13,9 @@ func TestConnectionLimitIsNoAuthenticationError(t *testing.T) {
 	require.ErrorContains(t, err, "connection limit")
 	require.NotErrorIs(t, err, ErrAuthentication)
 }
+
+func TestUnconfirmedUsersAreNoAuthenticationError(t *testing.T) {
+	err := CheckAuthReply(resp.Reply{Kind: resp.KindError, Bytes: []byte("CLUSTERDOWN this gateway cannot fetch the current users")})
+	require.ErrorContains(t, err, "CLUSTERDOWN")
+	require.NotErrorIs(t, err, ErrAuthentication)
+}
