@@ -92,10 +92,7 @@ func (l *activeLog) createFiles(directory string, fileSize int64, logger *slog.L
 		return err
 	}
 	l.earlierLogs = listLogs(directory)
-	removeOldOrphans(l.earlierLogs, logger)
-	for _, path := range l.earlierLogs {
-		removeUnusedLog(path)
-	}
+	removeUnusedLogs(l.earlierLogs, logger)
 	id := rand.Uint64() | 1
 	l.SharedLog, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: directory, ID: id, FileSize: fileSize})
 	if err != nil {

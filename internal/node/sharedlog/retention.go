@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,8 +24,6 @@ const (
 	userPrefix = "node-"
 	// directoryUserPrefix extends userPrefix, so that a service of 0.4.0 keeps the log too.
 	directoryUserPrefix = userPrefix + "directory-"
-	// maxOrphanCount bounds the logs that only the directories of no running node name. Those were set aside or deleted.
-	maxOrphanCount = 4
 )
 
 func formatNodeUser(node raft.NodeID) string { return fmt.Sprint(userPrefix, node) }
@@ -53,26 +50,15 @@ func ForgetNode(directory string, node raft.NodeID) {
 	removeUser(listLogs(directory), formatNodeUser(node))
 }
 
-// removeOldOrphans removes the users of all but the newest maxOrphanCount of those logPaths that have only users of directories.
-func removeOldOrphans(logPaths []string, logger *slog.Logger) {
-	type orphan struct {
-		path       string
-		users      []string
-		modifyTime time.Time
-	}
-	var orphans []orphan
+// removeUnusedLogs also reports each log whose only users are data directories that were set aside or deleted.
+// It keeps those without a limit, because such a directory may lack acknowledged writes that no other node has.
+func removeUnusedLogs(logPaths []string, logger *slog.Logger) {
 	for _, path := range logPaths {
 		users, _ := fs.Glob(os.DirFS(path), userPrefix+"*") // The pattern is valid.
-		hasNode := slices.ContainsFunc(users, func(user string) bool { return !strings.HasPrefix(user, directoryUserPrefix) })
-		if info, err := os.Stat(path); err == nil && len(users) > 0 && !hasNode {
-			orphans = append(orphans, orphan{path, users, info.ModTime()})
-		}
-	}
-	slices.SortFunc(orphans, func(a, b orphan) int { return b.modifyTime.Compare(a.modifyTime) })
-	for _, old := range orphans[min(len(orphans), maxOrphanCount):] {
-		logger.Warn("deleting the shared log of data directories that were replaced after a crash", "path", old.path)
-		for _, user := range old.users {
-			removeUser([]string{old.path}, user)
+		if len(users) == 0 {
+			removeUnusedLog(path)
+		} else if !slices.ContainsFunc(users, func(user string) bool { return !strings.HasPrefix(user, directoryUserPrefix) }) {
+			logger.Warn("keeping the shared log of a data directory that was replaced after a crash: delete it once that directory is not needed", "path", path)
 		}
 	}
 }

@@ -4,29 +4,42 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
-func TestOnlyTheOldestLogsOfReplacedDirectoriesAreDeleted(t *testing.T) {
+func TestNewLogKeepsEveryLogOfAReplacedDirectory(t *testing.T) {
+	const replacementCount = 20
 	directory := t.TempDir()
-	var paths []string
-	for index := range maxOrphanCount + 2 {
-		path := filepath.Join(directory, storage.FormatSharedLogName(uint64(index+1)))
+	createLog := func(id int, users ...string) string {
+		path := filepath.Join(directory, storage.FormatSharedLogName(uint64(id)))
 		require.NoError(t, os.Mkdir(path, 0o700))
-		require.NoError(t, addUser(path, formatDirectoryUser(storage.DirectoryID{byte(index)})))
-		require.NoError(t, addUser(path, formatNodeUser(1)))
-		paths = append(paths, path)
+		for _, user := range users {
+			require.NoError(t, os.WriteFile(filepath.Join(path, user), nil, 0o600))
+		}
+		return path
 	}
-	require.NoError(t, addUser(paths[0], formatNodeUser(2)))
+	var orphanPaths []string
+	for index := range replacementCount {
+		orphanPaths = append(orphanPaths, createLog(index+1, formatDirectoryUser(storage.DirectoryID{byte(index)}), formatNodeUser(1)))
+	}
 	ForgetNode(directory, 1)
-	for index, path := range paths {
-		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(int64(index+1), 0)))
+	usedPath, unusedPath := createLog(replacementCount+1, formatNodeUser(2)), createLog(replacementCount+2)
+
+	var output strings.Builder
+	log := &activeLog{}
+	require.NoError(t, log.createFiles(directory, storage.DefaultSharedFileSize, slog.New(slog.NewTextHandler(&output, nil))))
+	require.NoError(t, log.closeFiles())
+	removeUnusedLog(log.GetReference().Path)
+
+	require.ElementsMatch(t, append(orphanPaths, usedPath), listLogs(directory))
+	for _, path := range orphanPaths {
+		require.Contains(t, output.String(), path)
 	}
-	removeOldOrphans(paths, slog.Default())
-	require.Equal(t, append(paths[:1:1], paths[2:]...), listLogs(directory))
+	require.NotContains(t, output.String(), usedPath)
+	require.NotContains(t, output.String(), unusedPath)
 }
