@@ -104,11 +104,26 @@ func findCommonFeatureVersion(members []Member) raft.FeatureVersion {
 	return version
 }
 
+// acceptsFeatureVersion reports whether the member, as a seed, obeys adminapi.EpochStart.FeatureVersion.
+func (m *Member) acceptsFeatureVersion() bool {
+	return m.Inventory.Status.SupportedFeatureVersion >= raft.FeatureVersionCorrections
+}
+
+// selectRestoreSeed returns the preferred leader of layout, unless only other voters accept a feature version.
+func selectRestoreSeed(members []Member, layout topology.Layout) raft.NodeID {
+	candidates := filterMembers(members, func(member *Member) bool {
+		node := layout.FindNode(member.Node.ID)
+		return node != nil && !node.IsLearner && member.acceptsFeatureVersion()
+	})
+	if len(candidates) == 0 || slices.ContainsFunc(candidates, func(member Member) bool { return member.Node.ID == layout.PreferredLeader }) {
+		return layout.PreferredLeader
+	}
+	return candidates[0].Node.ID
+}
+
 // chooseFeatureVersion returns adminapi.EpochStart.FeatureVersion for an epoch that continues no log.
 func chooseFeatureVersion(fenced []Member, seed raft.NodeID) raft.FeatureVersion {
-	if slices.ContainsFunc(fenced, func(member Member) bool {
-		return member.Node.ID == seed && member.Inventory.Status.SupportedFeatureVersion >= raft.FeatureVersionCorrections
-	}) {
+	if slices.ContainsFunc(fenced, func(member Member) bool { return member.Node.ID == seed && member.acceptsFeatureVersion() }) {
 		return findCommonFeatureVersion(fenced)
 	}
 	return raft.FeatureVersionBase

@@ -141,7 +141,8 @@ func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, 
 		return errors.Join(err, errIncomplete)
 	}
 	return runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
-		return waitForEpoch(ctx, client, targets[shard].layout, targets[shard].epoch, targets[shard].layout.PreferredLeader)
+		target := &targets[shard]
+		return waitForEpoch(ctx, client, target.layout, target.epoch, selectRestoreSeed(target.members, target.layout))
 	})
 }
 
@@ -263,9 +264,9 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 	return err
 }
 
-// seedShard sends the data to the preferred leader, which passes it on to the other members.
+// seedShard sends the data to one voter, which passes it on to the other members.
 func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
-	seed := *target.layout.FindNode(target.layout.PreferredLeader)
+	seed := *target.layout.FindNode(selectRestoreSeed(target.members, target.layout))
 	readSlots := b.readSlots
 	if target.needsSlotTable {
 		readSlots = b.readDisabledSlots
