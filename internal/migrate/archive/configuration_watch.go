@@ -7,15 +7,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 )
 
-// configurationShard gets a new base after each change of the users or settings, because a restore takes them from the newest base.
-const configurationShard = 0
-
-// configurationWatch begins without users and settings, because they may have changed since the last base of an earlier process.
+// configurationWatch makes a base due after each change of the users or settings, because a restore takes them from its newest base.
+// It begins without any, because they may have changed since the last base of an earlier process.
 type configurationWatch struct {
 	mutex      sync.Mutex
 	users      string
 	settings   []configuration.Setting
 	changeTime Time
+	// shard is the first with slots. A restore uses no base of a shard without any.
+	shard int
 }
 
 func (w *configurationWatch) observeDocument(document *configuration.Document) {
@@ -25,6 +25,7 @@ func (w *configurationWatch) observeDocument(document *configuration.Document) {
 	shared := slices.DeleteFunc(slices.Clone(document.Settings), func(setting configuration.Setting) bool { return !setting.IsShared })
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.shard = slices.IndexFunc(document.Shards, func(shard configuration.Shard) bool { return shard.SlotVersion == 0 || len(shard.Slots) > 0 })
 	if document.Users != w.users || !slices.Equal(shared, w.settings) {
 		w.users, w.settings, w.changeTime = document.Users, shared, getCurrentTime()
 	}
@@ -34,7 +35,7 @@ func (w *configurationWatch) observeDocument(document *configuration.Document) {
 func (w *configurationWatch) getMinBaseTime(shard int) Time {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if shard != configurationShard {
+	if shard != w.shard {
 		return 0
 	}
 	w.changeTime = min(w.changeTime, getCurrentTime()) // The clock may have gone back.
