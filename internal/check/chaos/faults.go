@@ -22,10 +22,10 @@ type faultKind struct {
 	description string
 	begin, end  nodeAction // end may be nil
 	// changeService, unless nil, acts on each machine all of whose nodes have the fault.
-	changeService                 serviceChange
-	isOutage, replacesDisk        bool
-	delaysMessages, restartsNodes bool
-	loopLag                       time.Duration
+	changeService                       serviceChange
+	isOutage, replacesDisk, pausesNodes bool
+	delaysMessages, restartsNodes       bool
+	loopLag                             time.Duration
 }
 
 // markOutage states that the fault may leave no connected majority.
@@ -224,7 +224,7 @@ func pauseProcess() faultKind {
 		return cluster.Faults.ResumeNodes([]topology.Node{node})
 	}
 	changeService := func(faults *faultapi.GatewayFaults, isActive bool) { faults.IsPaused = isActive }
-	return faultKind{description: "paused", begin: begin, end: end, changeService: changeService}
+	return faultKind{description: "paused", begin: begin, end: end, pausesNodes: true, changeService: changeService}
 }
 
 func waitForProcess(ctx context.Context, cluster *localCluster, node topology.Node) error {

@@ -195,6 +195,8 @@ func (s *script) beginFaultWithServices(kind faultKind, nodes []topology.Node, m
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
 	record.Shards, record.LoopLag = s.listNodeShards(nodes), kind.loopLag
 	record.DelaysMessages, record.RestartsNodes = kind.delaysMessages, kind.restartsNodes
+	record.PausesBesideServices = kind.pausesNodes && s.local.hasServices &&
+		slices.ContainsFunc(nodes, func(node topology.Node) bool { return !slices.Contains(machineNames, node.Machine) })
 	current := &activeFault{record: record, end: func(ctx context.Context) error { return applyToAll(ctx, kind.end, false) }}
 	s.runStep(kind.description, func(ctx context.Context) error {
 		current.record.Start = s.readClock()

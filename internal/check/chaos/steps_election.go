@@ -27,5 +27,10 @@ func restartBesideNewerLog(s *script) {
 	s.beginFault(lagLoop(s.scaleTimeout(0.03)), majority...)
 	s.holdFault(0, killProcess(), slices.Concat(majority, []topology.Node{s.leader})...)
 	s.endFault(isolation)
+	if quorum <= 2 {
+		// With the node that it reaches, the old leader is a majority, and may answer until that link is cut too.
+		s.sleepTimeouts(2.2)
+		s.beginFault(cutLinks(faultapi.DirectionBoth, majority[0]), s.leader)
+	}
 	s.waitForDeposal(s.leader)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func newSpan(startSeconds, endSeconds float64) Span {
@@ -170,6 +171,13 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 	addViolation := func(kind bench.ViolationKind) func(*sample) {
 		return func(s *sample) { s.Load.Violations = []bench.Violation{{Kind: kind, Time: 5 * time.Second}} }
 	}
+	endLeaseDuringPause := func(quorumReads Span, pause Fault) func(*sample) {
+		return func(s *sample) {
+			s.Shards[0].ServingIntervals[0].Span = newSpan(0, 9.4)
+			s.markLeaseReadsOutside(quorumReads)
+			addFault(s, pause)
+		}
+	}
 	addInterval := func(interval ServingInterval) func(*sample) {
 		return func(s *sample) { s.Shards[0].ServingIntervals = append(s.Shards[0].ServingIntervals, interval) }
 	}
@@ -238,7 +246,12 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 			s.HasQuorumProbes, s.Shards[0].ServingIntervals[0].Span = true, newSpan(1, 9.4)
 			s.markLeaseReadsOutside(newSpan(0, 1))
 		}, failures{P3: Inconclusive}},
-		"wiped node answers": {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(2, 3), P6, 0, 1}} }, failures{P6: Violated}},
+		"quorum reads through the service of a paused follower": {endLeaseDuringPause(newSpan(9.4, 10), Fault{Span: newSpan(9, 10), Nodes: []raft.NodeID{2}, PausesBesideServices: true}), failures{}},
+		"unrecorded lease reads beside a paused follower":       {endLeaseDuringPause(newSpan(0, 0), Fault{Span: newSpan(9, 10), Nodes: []raft.NodeID{2}, PausesBesideServices: true}), failures{P3: Inconclusive}},
+		"no lease after the pause of a follower":                {endLeaseDuringPause(newSpan(9.4, 10), Fault{Span: newSpan(8, 9), Nodes: []raft.NodeID{2}, PausesBesideServices: true}), failures{P3: Inconclusive}},
+		"no lease during the leader's own pause":                {endLeaseDuringPause(newSpan(9.4, 10), Fault{Span: newSpan(9, 10), Nodes: []raft.NodeID{1}, PausesBesideServices: true}), failures{P3: Inconclusive}},
+		"no lease during a pause without services":              {endLeaseDuringPause(newSpan(9.4, 10), Fault{Span: newSpan(9, 10), Nodes: []raft.NodeID{2}}), failures{P3: Inconclusive}},
+		"wiped node answers":                                    {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(2, 3), P6, 0, 1}} }, failures{P6: Violated}},
 		"loss after a wipe": {
 			func(s *sample) {
 				addViolation(bench.LostWrite)(s)

@@ -99,6 +99,8 @@ type Fault struct {
 	// DelaysMessages means that round trips are longer, and RestartsNodes that new processes run by the end.
 	DelaysMessages bool `json:"delays_messages,omitzero"`
 	RestartsNodes  bool `json:"restarts_nodes,omitzero"`
+	// PausesBesideServices means that the nodes are paused while a machine service answers read rounds for at least one of them.
+	PausesBesideServices bool `json:"pauses_beside_services,omitzero"`
 	// ReplacesDisk means that the nodes return with an empty, old or damaged directory.
 	ReplacesDisk bool `json:"replaces_disk,omitzero"`
 }

@@ -33,7 +33,8 @@ func (c *shardChecker) checkServingIntervals() {
 // A leader's answer outside its intervals is valid only if a majority confirmed it after it arrived.
 // That is impossible while another node holds the lease. And a confirmation within half an election
 // timeout renews the lease, so the next read is covered unless the node loses its term first.
-// A quorum probe needs an interval only if its node has counted lease reads of other connections.
+// A quorum probe needs an interval only if its node has counted lease reads of other connections. So does an answer
+// that the service of a paused follower may have confirmed, because that renews no lease.
 func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 	const maxUncoveredCount = 4
 	type sequence struct {
@@ -59,7 +60,7 @@ func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 			return
 		}
 		previous := uncovered[probe.Node]
-		if c.report.Run.HasQuorumProbes && len(intervals) > 0 && !probe.FollowsLeaseRead {
+		if (c.report.Run.HasQuorumProbes || c.mayBeConfirmedByService(probe)) && len(intervals) > 0 && !probe.FollowsLeaseRead {
 			continue
 		}
 		if probe.Start < previous.end || probe.GetDuration() > c.report.Run.ElectionTimeout/2 {
@@ -71,6 +72,15 @@ func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 		}
 		uncovered[probe.Node] = sequence{previous.length + 1, probe.End}
 	}
+}
+
+// mayBeConfirmedByService reports whether another node of the shard was paused beside its running service during probe.
+func (c *shardChecker) mayBeConfirmedByService(probe *Operation) bool {
+	run := c.report.Run
+	return slices.ContainsFunc(run.Faults, func(fault Fault) bool {
+		return fault.PausesBesideServices && fault.Start <= probe.End && probe.Start <= fault.End &&
+			slices.ContainsFunc(run.Shards[c.shard].Nodes, func(node Node) bool { return node.ID != probe.Node && slices.Contains(fault.Nodes, node.ID) })
+	})
 }
 
 // checkExclusions checks the spans in which P4 or P6 forbids a node to answer.

@@ -177,8 +177,9 @@ func (d *divergence) interruptRepair() {
 	}
 }
 
+// isRepaired ignores unanswered requests, which a removed node holds for request_timeout. checkConvergence awaits them.
 func (d *divergence) isRepaired() bool {
-	if !d.hasConverged() {
+	if !d.haveMembersConverged() {
 		return false
 	}
 	leader, target := d.findLeader().process.replica.GetStatus(), d.corrupted.process

@@ -150,7 +150,15 @@ func (c *cluster) checkConvergence() {
 	}
 }
 
+// hasConverged reports whether the members have converged, and every request is answered.
 func (c *cluster) hasConverged() bool {
+	hasWaiters := func(n *node) bool {
+		return n.process != nil && len(n.process.connections)+n.process.countWaiters() > 0
+	}
+	return c.haveMembersConverged() && !slices.ContainsFunc(c.nodes, hasWaiters)
+}
+
+func (c *cluster) haveMembersConverged() bool {
 	leader := c.findLeader()
 	if leader == nil {
 		return false
@@ -172,8 +180,5 @@ func (c *cluster) hasConverged() bool {
 		status := n.process.replica.GetStatus()
 		return status.IsRecovering || status.IsRollbackSuspected || status.AppliedIndex < leaderStatus.AppliedIndex
 	}
-	hasWaiters := func(n *node) bool {
-		return n.process != nil && len(n.process.connections)+n.process.countWaiters() > 0
-	}
-	return !slices.ContainsFunc(members, isBehind) && !slices.ContainsFunc(c.nodes, hasWaiters)
+	return !slices.ContainsFunc(members, isBehind)
 }
