@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -129,6 +130,7 @@ func (l *leaderState) recordFollowerLatency(follower *progress, response *Append
 			sent = l.sendTimes[0]
 		}
 		follower.roundTrip, follower.roundSendTime = l.now.Raw.Sub(sent.Raw), sent.Raw
+		follower.minRoundTrip = min(cmp.Or(follower.minRoundTrip, follower.roundTrip), follower.roundTrip)
 	}
 }
 

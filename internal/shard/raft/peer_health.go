@@ -127,6 +127,8 @@ type followerHealth struct {
 	// roundTrip is that of the newest acknowledged round, which was sent at roundSendTime.
 	roundTrip     time.Duration
 	roundSendTime clock.Instant
+	// minRoundTrip is the shortest of the term, or 0 before the first.
+	minRoundTrip time.Duration
 	// These two are from the last response (latency.go).
 	reportedLatency, reportedRoundTrip time.Duration
 	check                              electabilityCheck

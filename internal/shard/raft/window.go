@@ -18,6 +18,8 @@ const (
 	burstWindowSize = 2 << 20
 	// minWindowPeriod is twice the longest round trip at which a follower must get the whole link.
 	minWindowPeriod = 100 * time.Millisecond
+	// maxWindowPeriodDivisor gives the longest period from the election timeout. A follower stays responsive within it.
+	maxWindowPeriodDivisor = 2 * silenceDivisor
 )
 
 // deliveryMeter estimates the bytes that a follower has acknowledged within the last period.
@@ -31,14 +33,27 @@ func (m deliveryMeter) getSize(now clock.Instant, period time.Duration) int {
 	return int(int64(m.size) * (period - age).Microseconds() / period.Microseconds())
 }
 
-// GetWindowPeriod returns the time that a follower needs to acknowledge a fully open window.
-func (n *localNode) GetWindowPeriod() time.Duration {
-	return max(n.config.Timing.HeartbeatInterval, minWindowPeriod)
+// GetWindowPeriod returns the time that peer needs to acknowledge a fully open window, or 0 if it is no follower of this node.
+func (c *Core) GetWindowPeriod(peer NodeID) time.Duration {
+	if follower := c.findFollower(peer); follower != nil {
+		return c.leader.getWindowPeriod(follower)
+	}
+	return 0
+}
+
+// getWindowPeriod grows with the shortest round trip while the shard waits for its first commit. Under lag, the
+// window would otherwise stay at one message. No lease exists yet that the delay of the heartbeats could end.
+func (l *leaderState) getWindowPeriod(follower *progress) time.Duration {
+	period := max(l.config.Timing.HeartbeatInterval, minWindowPeriod)
+	if l.log.commit < l.firstIndex {
+		period = max(period, min(2*follower.minRoundTrip, l.scaleTimeout(maxWindowPeriodDivisor)))
+	}
+	return period
 }
 
 // recordDelivery notes that follower has stored size more bytes of entries or of a snapshot.
 func (l *leaderState) recordDelivery(follower *progress, size int) {
-	follower.delivered = deliveryMeter{size: follower.delivered.getSize(l.now.Raw, l.GetWindowPeriod()) + size, time: l.now.Raw}
+	follower.delivered = deliveryMeter{size: follower.delivered.getSize(l.now.Raw, l.getWindowPeriod(follower)) + size, time: l.now.Raw}
 	follower.lastProgress = l.now.Raw
 }
 
@@ -46,7 +61,7 @@ func (l *leaderState) recordDelivery(follower *progress, size int) {
 // more than it has acknowledged in the last period. The window thus grows while a round trip is
 // shorter than the period, and a heartbeat waits behind it for about one period on a link of any rate.
 func (l *leaderState) computeWindowSize(follower *progress) int {
-	return min(maxAppendSize+follower.delivered.getSize(l.now.Raw, l.GetWindowPeriod()), MaxWindowSize)
+	return min(maxAppendSize+follower.delivered.getSize(l.now.Raw, l.getWindowPeriod(follower)), MaxWindowSize)
 }
 
 // hasWindowSpace reports whether follower may be sent more entries. A new leader has measured no

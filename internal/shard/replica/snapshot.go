@@ -36,6 +36,10 @@ const (
 	maxChunkCount  = 32
 	deficitDivisor = 16
 	maxEncodeSize  = 1 << 20
+
+	// A snapshot that something waits for encodes lagEncodeRate bytes for each second by which the event loop has delayed
+	// its step, up to one job. Its duration is then independent of the lag, to which it adds a few percent.
+	lagEncodeRate = 32 << 20
 )
 
 // snapshotter takes this node's own snapshots.
@@ -67,6 +71,10 @@ type snapshotTask struct {
 	file     snapshotFile
 	// onDurable runs once the file is complete.
 	onDurable func()
+	// hasAdvanced is true if records were encoded since advanceSenders last ran.
+	hasAdvanced bool
+	// dueTime is when the next step was due, or clock.Never if the task has waited for its pace or its disk.
+	dueTime clock.Instant
 
 	// isPaced is false if something waits for the snapshot. The pace counts from startTime and
 	// startLogSize.
@@ -150,7 +158,7 @@ func (r *Replica) isSnapshotDue() bool {
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
-	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), chunks: make([][]byte, 1), onDurable: onDurable}
+	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), chunks: make([][]byte, 1), onDurable: onDurable, dueTime: clock.Never}
 	task.cleanUp = task.file.abortFile
 	r.snapshots.current = task
 }
@@ -218,8 +226,10 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 	if chunkTime := r.getChunkTime(task); r.now < chunkTime {
 		return chunkTime
 	}
-	isReady, isLast := task.encodeRecords(r.options.SnapshotChunkSize, int(r.getDeficit(task)))
-	if !isReady {
+	deficit, lagSize := int(r.getDeficit(task)), r.computeLagSize(task)
+	isReady, isLast := task.encodeRecords(r.options.SnapshotChunkSize, max(min(deficit/deficitDivisor, maxEncodeSize), lagSize), max(deficit, lagSize))
+	if task.hasAdvanced, task.dueTime = true, clock.Never; !isReady {
+		task.dueTime = r.now
 		return r.now
 	}
 	var damage error
@@ -246,9 +256,17 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 	return clock.Never
 }
 
-// encodeRecords makes one step, and reports whether the chunks suffice for a job.
-func (t *snapshotTask) encodeRecords(chunkSize, deficit int) (isReady, isLast bool) {
-	for stepSize := min(deficit/deficitDivisor, maxEncodeSize); ; {
+// computeLagSize returns the bytes that the next step of task encodes because the event loop has delayed it.
+func (r *Replica) computeLagSize(task *snapshotTask) int {
+	if task.isPaced && !r.snapshots.isRequested || r.now <= task.dueTime {
+		return 0
+	}
+	return int(min(r.now.Sub(task.dueTime), time.Second).Seconds() * lagEncodeRate)
+}
+
+// encodeRecords makes one step of about stepSize bytes, and reports whether the chunks suffice for a job of about jobSize bytes.
+func (t *snapshotTask) encodeRecords(chunkSize, stepSize, jobSize int) (isReady, isLast bool) {
+	for {
 		chunk := &t.chunks[len(t.chunks)-1]
 		previousSize := len(*chunk)
 		if *chunk, isLast = t.source.AppendChunk(*chunk); isLast {
@@ -256,7 +274,7 @@ func (t *snapshotTask) encodeRecords(chunkSize, deficit int) (isReady, isLast bo
 		}
 		addedSize := len(*chunk) - previousSize
 		if len(*chunk) >= chunkSize {
-			if len(t.chunks) >= min(deficit/chunkSize, maxChunkCount) {
+			if len(t.chunks) >= min(jobSize/chunkSize, maxChunkCount) {
 				return true, false
 			}
 			t.chunks = append(t.chunks, make([]byte, 0, chunkSize+chunkSize/4))

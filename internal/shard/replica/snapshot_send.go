@@ -78,6 +78,9 @@ func (r *Replica) advanceSenders() clock.Instant {
 			r.startSender(member.ID)
 		}
 	}
+	if task := r.snapshots.current; task != nil {
+		task.hasAdvanced = false
+	}
 	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.now)))
 	deadline := clock.Never
 	for _, sender := range r.senders {
@@ -115,7 +118,7 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 
 // postponeResend waits for at least the window's period, so that a resend starts with the smallest window.
 func (r *Replica) postponeResend(sender *snapshotSender) {
-	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, r.core.GetWindowPeriod()))
+	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, r.core.GetWindowPeriod(sender.message.To)))
 }
 
 // findOldestJobStart returns the start of the oldest disk job that delays a transfer, or clock.Never.
@@ -138,7 +141,7 @@ func (r *Replica) startSender(peer raft.NodeID) {
 		r.snapshots.isRequested = true
 		if task := r.snapshots.current; task != nil {
 			index = task.metadata.Index
-			if r.now.Sub(task.stepStart) < r.options.Timing.HeartbeatInterval {
+			if task.hasAdvanced {
 				r.core.ReportSnapshotActivity(peer)
 			}
 		}
