@@ -7,3 +7,5 @@ A request for pre-votes then blocked later requesters for 50 ms, less than one i
 
 An assumed promise that expires now sets the timers as any other does. A release still selects the shortest timers, so a clean restart is as fast as before.
 `TestRestartedMajorityUnderLagElectsAtTheFirstCampaign` fails at its first seed without the fix.
+
+Seed 1000730005646 at d79a699c has the same cause. While the timers grew, every round trip counted as slow. The second in rank was the first to count as fast again, overtook the first, and campaigned in its term.

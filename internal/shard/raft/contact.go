@@ -50,6 +50,7 @@ func (c *Core) advanceContact() clock.Instant {
 		startTime := c.promise.until.Add(-cmp.Or(c.promise.request, c.state.Promise.Duration) / earlyProbeDivisor)
 		if c.now.Raw < startTime && !c.restart.isRestartCheckRunning() {
 			state.probingSince = clock.Never
+			c.restart.probeMissingVoters()
 			return startTime
 		}
 		return min(c.promise.until, c.probePeers())

@@ -88,7 +88,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 	}}
 	node := &c.localNode
 	c.deliveries = deliveryLimiter{localNode: node, host: c, inFlight: map[NodeID]entryDelivery{}}
-	c.restart = restartGuard{localNode: node, host: c, deliveries: &c.deliveries, check: &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}}}
+	c.restart = restartGuard{localNode: node, host: c, deliveries: &c.deliveries, check: &restartCheck{processStart: now.Raw, pingTime: now.Raw, logs: map[NodeID]Position{}}}
 	c.election = election{localNode: node, host: c, restart: &c.restart}
 	c.query = querier{localNode: node, host: c, deliveries: &c.deliveries, outbox: &c.outbox}
 	c.outage = outageDetector{localNode: node, host: c, query: &c.query}
@@ -130,6 +130,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	c.now = now
 	c.delegation.prepareMessage(message)
+	c.restart.recordContact(message.From)
 	if message.To != c.config.ID || message.From == c.config.ID || message.From == None || !c.IsPermitted(message) || !c.admitCommits(message) {
 		return
 	}
@@ -203,7 +204,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		c.delegation.advanceGrant()
 		if c.leader == nil {
 			c.advanceFollower()
-			deadline = min(c.election.advanceElection(), c.election.getDiskTestTime())
+			deadline = min(c.election.advanceWithheldVote(), c.election.advanceElection(), c.election.getDiskTestTime())
 		}
 		if c.leader != nil {
 			deadline = c.advanceLeader()
@@ -211,6 +212,8 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		deadline = min(deadline, c.advanceContact(), c.query.advanceQuery(), c.outage.advanceOutage(), c.advanceLatency())
 		deadline = min(deadline, c.getCommitWriteTime())
 		c.checkInvariants()
+	} else {
+		deadline = c.restart.pingPeersWhileLoading()
 	}
 	return min(deadline, c.advanceRelease())
 }

@@ -78,6 +78,8 @@ type election struct {
 	peerLogs map[NodeID]Position
 	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
 	pendingGrant Message
+	// withheldVote, unless nil, is the log for which this node has voted early (restart_wait.go).
+	withheldVote *Position
 }
 
 // electionResult describes an election that this node has won.
@@ -103,11 +105,14 @@ func (e *election) resendRequests() { e.resendTime = 0 }
 
 func (e *election) resetForTerm() {
 	e.preVotes, e.votes, e.resendTime, e.termGap = e.preVotes[:0], e.votes[:0], 0, 0
-	e.isCandidate, e.pendingGrant.To = false, None
+	e.isCandidate, e.pendingGrant.To, e.withheldVote = false, None, nil
 }
 
 // cancelCampaign ends the campaign and clears the waits, because a leader exists.
 func (e *election) cancelCampaign() {
+	if e.withheldVote != nil {
+		e.pendingGrant.To, e.withheldVote = None, nil
+	}
 	e.isPreVoting, e.isCandidate, e.isSuccessor, e.isSyncingVote = false, false, false, false
 	e.waitUntil, e.votedUntil, e.isBlockingCandidate, e.peerLogs = 0, 0, false, nil
 }

@@ -35,7 +35,7 @@ func (e *election) postponeCampaign() {
 
 // advanceElection moves a node that does not lead through pre-vote and vote to leadership.
 func (e *election) advanceElection() clock.Instant {
-	isVoteDurable := e.stableState.Term == e.state.Term && e.stableState.Vote == e.state.Vote
+	isVoteDurable := e.stableState.Term == e.state.Term && e.stableState.Vote == e.state.Vote && e.withheldVote == nil
 	if e.isSyncingVote && isVoteDurable {
 		e.completeVoteSync()
 	}
@@ -76,6 +76,7 @@ func (e *election) becomeCandidate() {
 	term, isUnverified := e.chooseCampaignTerm(e.termGap)
 	e.host.adoptTerm(term)
 	e.castVote(e.config.ID)
+	e.withholdEarlyVote(e.log.getLastPosition())
 	e.isCandidate, e.isUnverified, e.candidacyStart = true, isUnverified, e.now.Raw
 	e.emitEvent(EventCampaignStarted, None)
 }

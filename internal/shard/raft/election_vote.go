@@ -15,7 +15,7 @@ func (e *election) getVoteTime(position Position) clock.Instant {
 	if e.hasConflict() || !e.IsLogObsolete() && e.log.contradictsCommit(position) {
 		return clock.Never
 	}
-	return max(e.promise.until, e.restart.getRestartVoteTime(position))
+	return max(e.promise.until, e.restart.getEarlyVoteTime(position))
 }
 
 // getElectionDeadline returns the instant before which this node grants no pre-vote. A candidate waits longer than
@@ -72,6 +72,7 @@ func (e *election) handleVote(message *Message) {
 		e.castVote(message.From)
 	}
 	e.pendingGrant = newVoteResponse(message, true)
+	e.withholdEarlyVote(message.Vote.Last)
 }
 
 func (e *election) castVote(candidate NodeID) {

@@ -28,9 +28,13 @@ type restartGuard struct {
 }
 
 type restartCheck struct {
-	// The timeouts run from start, when the data is loaded: only then can the node ask its peers.
+	// start is when the data is loaded: only then can the node probe its peers.
 	processStart, start clock.Instant
-	answered            nodeTimes
+	// silent holds the first ping to each peer that has sent nothing, and contacts the last message from each other.
+	silent, contacts nodeTimes
+	// pingTime and lateProbeTime are when the next pings, and the next probes after the timeouts, are due.
+	pingTime, lateProbeTime clock.Instant
+	answered                nodeTimes
 	// intact holds those of answered that are not recovering, and best is their most up-to-date
 	// log. A recovering node cannot be elected, so waiting for its log would only delay the voter
 	// that holds the committed entries until the check has timed out.
@@ -84,7 +88,7 @@ func (g *restartGuard) listProbedPeers() (peers []NodeID) {
 }
 
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
-// that ends at position: once all probed peers have answered or the election timeout has passed, and
+// that ends at position: once each probed peer has answered or its getAnswerDeadline has passed, and
 // for a log older than the best answer only after 1.5 election timeouts.
 func (g *restartGuard) getRestartVoteTime(position Position) clock.Instant {
 	check := g.check
@@ -94,19 +98,18 @@ func (g *restartGuard) getRestartVoteTime(position Position) clock.Instant {
 	if g.isBlockedBySuspectedRollback(position) {
 		return clock.Never
 	}
-	timeout := g.config.Timing.ElectionTimeout
 	if position.IsBefore(check.best) {
 		return g.getRestartCheckEnd()
 	}
 	voteTime := check.start
 	for _, peer := range g.listProbedPeers() {
-		index := check.answered.findIndex(peer)
-		if index < 0 {
-			return check.start.Add(timeout)
+		deadline := g.getAnswerDeadline(peer)
+		if index := check.answered.findIndex(peer); index >= 0 {
+			deadline = min(deadline, check.answered[index].time)
 		}
-		voteTime = max(voteTime, check.answered[index].time)
+		voteTime = max(voteTime, deadline)
 	}
-	return min(voteTime, check.start.Add(timeout))
+	return voteTime
 }
 
 // canAcknowledge reports whether the restart check allows a response to a leader. A rollback may
@@ -126,6 +129,21 @@ func (g *restartGuard) endRestartCheckIfCurrent() {
 	check, membership := g.check, g.log.getMembership()
 	if check != nil && !g.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !g.log.getLastPosition().IsBefore(check.best) {
 		g.endCheck()
+	}
+}
+
+// probeMissingVoters lets a check end that has timed out without a majority of answers. Its first answer would otherwise
+// come when the leader falls silent, and could stop this node's leaderless reads as a sign of a rollback. It needs no timer, because a follower runs at each heartbeat.
+func (g *restartGuard) probeMissingVoters() {
+	check := g.check
+	if check == nil || g.isRestartCheckRunning() || g.now.Raw < check.lateProbeTime {
+		return
+	}
+	check.lateProbeTime = g.now.Raw.Add(g.scaleTimeout(contactWindowDivisor))
+	for _, peer := range g.listProbedPeers() {
+		if !check.intact.containsNode(peer) {
+			g.host.sendMessage(Message{Type: MessageProbe, To: peer, Probe: g.newProbe(peer)})
+		}
 	}
 }
 
@@ -206,14 +224,20 @@ func (g *restartGuard) recordRestartAnswer(message *Message) {
 		g.host.adoptTerm(message.Term)
 	}
 	g.recordCommit(response.Committed)
+	hasRecovered := check.answered.containsNode(message.From) && !check.intact.containsNode(message.From) && !response.IsRecovering
+	if hasRecovered {
+		// This is the first answer that shows a log and a promise.
+		delete(check.logs, message.From)
+	}
 	check.recordLog(message)
 	if !response.IsRecovering && !response.CannotVote {
 		check.unsuspected.addNode(message.From, g.now.Raw)
 	}
-	if check.answered.containsNode(message.From) {
+	if !check.answered.containsNode(message.From) {
+		check.answered.addNode(message.From, g.now.Raw)
+	} else if !hasRecovered {
 		return
 	}
-	check.answered.addNode(message.From, g.now.Raw)
 	if !response.IsRecovering {
 		check.intact.addNode(message.From, g.now.Raw)
 	}
