@@ -58,6 +58,14 @@ func TestKnownIssueWinnerOnVeryNarrowLinksResumesLate(t *testing.T) {
 	require.Positive(t, countLateRuns(160*time.Millisecond), "at 6 KB/s")
 }
 
+// journal/bugs/holders-of-a-long-tail-hand-over-forever.md
+func TestKnownIssueLongTailIsNeverCommittedOnVeryNarrowLinks(t *testing.T) {
+	t.Parallel()
+	require.False(t, commitsLongTail(t, newAdaptiveTiming(), 150e3))
+	require.True(t, commitsLongTail(t, raft.NewDefaultTiming(), 150e3))
+	require.False(t, commitsLongTail(t, raft.NewDefaultTiming(), 75e3))
+}
+
 // journal/bugs/fast-clock-verdict-delays-lease.md
 func TestKnownIssueEarlierFastClockDelaysLeaseUnderLag(t *testing.T) {
 	t.Parallel()

@@ -29,6 +29,10 @@ func (p *Policy) observeCommits() {
 		*stall = commitStall{index: p.leader.LastIndex, startTime: p.now.Raw}
 	}
 	timeout := p.core.GetCurrentTimeout() / commitStallDivisor
+	// If an append outlasts a short promise on every link, each successor would release before its own has arrived.
+	if p.leader.IsTakeoverAfterTransfer {
+		timeout = timing.ElectionTimeout / commitStallDivisor
+	}
 	// A takeover may need a snapshot, which each release would interrupt.
 	if !p.leader.CanServe {
 		timeout *= 2

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// commitsLongTail reports whether a shard commits an entry of 250 KiB that only two nodes hold, within two election timeouts
+// and its transfer. That append delays the heartbeats of either holder, which then seems to reach fewer voters than the other.
+func commitsLongTail(t *testing.T, timing raft.Timing, linkRate float64) (hasCommitted bool) {
+	const tailSize = 250 << 10
+	c := newCluster(1, settings{
+		NodeCount: 5, PreferredLeader: 1, Timing: timing, RequestTimeout: 1500 * time.Millisecond, RebalanceDelay: time.Minute,
+		LinkLatency: time.Millisecond, DiskLatency: time.Millisecond, SegmentSize: 1 << 20,
+	}, Options{})
+	defer c.closeNodes()
+	violation := c.catchViolation(func() {
+		c.initializeShard()
+		c.checkConvergence()
+		c.runFor(c.scaleTimeout(2))
+		leader := c.findLeader()
+		c.partitionSide(c.nodes[2:], never)
+		// Every majority then includes a holder.
+		c.nodes[4].endProcess(exitPowerLoss, never)
+		c.sendWrite(&writeAttempt{write: c.registerWrite(newSetCommand("bulk-0", make([]byte, tailSize))), node: leader})
+		c.runFor(300 * time.Millisecond)
+		tailIndex := leader.process.replica.GetStatus().LastIndex
+		require.Less(t, c.getCommitIndex(), tailIndex)
+		c.limitLinks(linkRate, 2*time.Millisecond)
+		c.healLinks()
+		hasCommitted = c.runUntil(c.scaleTimeout(2)+computeTransferTime(tailSize, linkRate), func() bool {
+			return c.hasServingNode() && c.getCommitIndex() >= tailIndex
+		})
+	})
+	require.Nil(t, violation, "%v", violation)
+	return hasCommitted
+}
+
+func TestHoldersOfALongTailDoNotHandOverForever(t *testing.T) {
+	t.Parallel()
+	for _, timing := range []raft.Timing{newAdaptiveTiming(), raft.NewDefaultTiming()} {
+		for _, linkRate := range []float64{1e6, 500e3, 300e3} {
+			require.True(t, commitsLongTail(t, timing, linkRate), "min_election_timeout %v, %v bytes a second", timing.GetMinElectionTimeout(), linkRate)
+		}
+	}
+}
