@@ -21,13 +21,14 @@ A missing or damaged record is no evidence. 0.4.0 ignores the records, so after 
 **What remains, and why.** Both cases need a reboot or another machine, no mark, and no reachable peer that holds the writes or has heard of them.
 
 1. The identity directory is missing, or was rolled back with the data. The [earlier proof](rollback-without-holders.md) then applies unchanged.
-2. The snapshot is newer than the last record: the node was killed or lost power within about a second of it, or could not write to the identity volume since. Compare that with a power loss at the instant of the snapshot.
+2. The snapshot is newer than the last record: the node was killed or lost power within about a second of the first write that the snapshot lacks, or could not write to the identity volume since. Compare that with a power loss just before that write.
    Both volumes are identical in the two runs, and the second must serve. Only a record that is synced before each acknowledgement separates them, which makes every write wait for a second device.
 
 A shared log whose last sectors were zeroed is the second case too. The record exposes it only if the zeros reach back to a recorded index, so a tail of 64 KiB under load still passes for a power loss.
 
 **Tests.** `TestIdentityDirectoryExposesARollbackAcrossAReboot` and `TestStopRecordsTheLastBatch` run real nodes. Every node of the simulator records each end without lag, and any recovery of an intact node is a violation.
 `checkRolledBackMachines` erases one write on all machines, twice, and detects the planted defects `recorded-log-end-ignored` and `recorded-grant-ignored`. The scenarios with identity files had ignored the options for services, and now use them.
+The records also stop the scenario of replaced directories, which hid `unlisted-directory-votes`, so that scenario drops them.
 The tester's script passes on loop devices, and so does the [rollback across a promotion](rollback-across-promotion.md). `block_rollback_across_reboot` in test/knownissues shows both remaining cases.
 
 **Cost.** Under writes, one synchronous write of 25 bytes a second for each node. Sixty-four took 9 to 10 ms of CPU time on a loaded virtual machine with ext4. Each directory ID keeps one file until `machine reset`.

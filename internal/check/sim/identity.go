@@ -127,6 +127,8 @@ func (c *cluster) checkReplacedDirectories() {
 	for index, n := range c.nodes {
 		n.endProcess(exitPowerLoss, 0)
 		n.disk.RollBack(dataDirectory, images[index])
+		// The list of directories must suffice, because release 0.4.0 has recorded no log ends.
+		clear(n.logEnds)
 		n.isDamaged, n.mayBeSuperseded = true, true
 	}
 	c.requireNoLeader("a directory that it has replaced since")
