@@ -10,7 +10,8 @@ const TIMEOUT_MS = 20_000;
  * @type {(client: Redis, key: string, amount: string, requestId: string) => Promise<{ isApproved: boolean, remaining: bigint }>}
  */
 async function debitCard(client, key, amount, requestId) {
-  for (const deadline = Date.now() + TIMEOUT_MS; ; ) {
+  // The wall clock can be set back, and the monotonic one omits a suspend.
+  for (const wallStart = Date.now(), monotonicStart = performance.now(); ; ) {
     try {
       const [approved, remaining] = /** @type {string[]} */ (await client.call("DEBIT", key, amount, requestId));
       return { isApproved: approved === "1", remaining: BigInt(remaining) };
@@ -18,7 +19,8 @@ async function debitCard(client, key, amount, requestId) {
       if (/^(NOKEY|BADVALUE|IDCONFLICT) /.test(cause.message)) throw cause; // The request ID remembers these.
       const isRetryable = /^(TRYAGAIN|UNCERTAIN) /.test(cause.message) || !(cause instanceof ReplyError);
       await sleep(50);
-      if (!isRetryable || Date.now() >= deadline) throw new Error(`outcome unknown: ${cause}`, { cause });
+      const elapsedMs = Math.max(Date.now() - wallStart, performance.now() - monotonicStart);
+      if (!isRetryable || elapsedMs >= TIMEOUT_MS) throw new Error(`outcome unknown: ${cause}`, { cause });
     }
   }
 }

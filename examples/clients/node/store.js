@@ -55,7 +55,10 @@ export function openStore(addresses, incarnation, connect, ErrorReply) {
 
   /** An attempt may take as long as all before it, so a slow reply is used too. @type {(signal: AbortSignal, command: string[]) => Promise<any>} */
   async function retryCommand(signal, command) {
-    for (let startTime = Date.now(), elapsedMs = 0; ; ) {
+    // The wall clock can be set back, and the monotonic one omits a suspend.
+    const [wallStart, monotonicStart] = [Date.now(), performance.now()];
+    const getElapsedMs = () => Math.max(Date.now() - wallStart, performance.now() - monotonicStart);
+    for (let elapsedMs = 0; ; ) {
       signal.throwIfAborted();
       const [index, connection] = [addressIndex, idle.pop() ?? openConnection()];
       const attempt = new AbortController();
@@ -72,8 +75,8 @@ export function openStore(addresses, incarnation, connect, ErrorReply) {
           addressIndex++;
           closeIdleConnections();
         }
-        await sleep(Math.min(Date.now() - startTime, 50));
-        if ((elapsedMs = Date.now() - startTime) >= MAX_CALL_DURATION_MS || isClosed) throw error;
+        await sleep(Math.min(getElapsedMs(), 50));
+        if ((elapsedMs = getElapsedMs()) >= MAX_CALL_DURATION_MS || isClosed) throw error;
       } finally {
         attempt.abort();
       }

@@ -14,7 +14,7 @@ TIMEOUT_SECONDS = 20
 
 def debit_card(client: Any, key: str, amount: int, request_id: str) -> tuple[bool, int]:
     """Applies at most once. After the outcome was unknown, repeat it with the same request_id, or send VOID."""
-    deadline = time.time() + TIMEOUT_SECONDS
+    wall_start, monotonic_start = time.time(), time.monotonic()  # The first can be set back, and the second omits a suspend.
     while True:
         try:
             approved, remaining = client.execute_command("DEBIT", key, amount, request_id)
@@ -24,7 +24,7 @@ def debit_card(client: Any, key: str, amount: int, request_id: str) -> tuple[boo
                 raise
             is_retryable = isinstance(error, TryAgainError | redis.ConnectionError) or str(error).startswith("UNCERTAIN ")
             time.sleep(0.05)
-            if not is_retryable or time.time() >= deadline:
+            if not is_retryable or max(time.time() - wall_start, time.monotonic() - monotonic_start) >= TIMEOUT_SECONDS:
                 raise RuntimeError(f"outcome unknown: {error}") from error
 
 

@@ -103,9 +103,10 @@ class LimitStore:
     def _retry_command(self, timeout_seconds: float, *command: str | int) -> Any:
         """An attempt may take as long as all before it, so a slow reply is used too."""
         encoded = list(map(self._pools[0].get_encoder().encode, command))
-        start_time, timeout_seconds = time.time(), min(timeout_seconds, MAX_CALL_DURATION_SECONDS)
+        wall_start, monotonic_start = time.time(), time.monotonic()  # The first can be set back, and the second omits a suspend.
+        timeout_seconds = min(timeout_seconds, MAX_CALL_DURATION_SECONDS)
         last_error: RedisError = redis.TimeoutError("the timeout has passed, or the store is closed")
-        while (elapsed := time.time() - start_time) < timeout_seconds and not self._is_closed:
+        while (elapsed := max(time.time() - wall_start, time.monotonic() - monotonic_start)) < timeout_seconds and not self._is_closed:
             index = self._pool_index
             pool = self._pools[index % len(self._pools)]
             try:
@@ -116,7 +117,7 @@ class LimitStore:
                     raise
                 last_error, self._pool_index = error, max(self._pool_index, index + 1)
                 pool.disconnect(inuse_connections=False)
-            time.sleep(min(max(elapsed, 0), 0.05))
+            time.sleep(min(elapsed, 0.05))
         raise last_error
 
 
