@@ -7,3 +7,4 @@ It decoded replies as strict UTF-8, and ignored `key_base64`. It also needed `sp
 It escapes IDs, stores binary keys as blobs, and computes `spent` itself.
 
 Tests: `TestLedgerOfTheGuidePostsAnyKeyIDAndAmount`, which runs the script as written.
+Its first fix stored amounts as text in a table that the earlier consumer had created, so that `spent > 100` matched 5. A checker found that, and the consumer now casts them.

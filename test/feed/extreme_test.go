@@ -72,6 +72,10 @@ func TestLedgerOfTheGuidePostsAnyKeyIDAndAmount(t *testing.T) {
 		"AUTHORIZE 1 card 5 \xfe HOLD 600", "DEBIT card 60 d")
 	consumer := exec.Command(python, "-c", strings.ReplaceAll(script, "6379", strconv.Itoa(f.Topology.GatewayPort)))
 	consumer.Dir = t.TempDir()
+	// The consumer of release 0.4.0 has created this table, whose columns convert no value.
+	const creation = `import sqlite3, sys
+sqlite3.connect(sys.argv[1]).execute("CREATE TABLE postings (id, command, request_id, key, spent, held)")`
+	require.NoError(t, exec.Command(python, "-c", creation, filepath.Join(consumer.Dir, "ledger.db")).Run())
 	process, err := supervisor.StartCommand(consumer)
 	require.NoError(t, err)
 	defer process.Kill()
@@ -81,6 +85,10 @@ print(*sqlite3.connect(sys.argv[1]).execute("SELECT key, TOTAL(spent), TOTAL(hel
 		output, _ := exec.Command(python, "-c", query, filepath.Join(consumer.Dir, "ledger.db")).CombinedOutput()
 		return string(output) + process.GetOutput()
 	})
+	const textQuery = `import sqlite3, sys
+print(*sqlite3.connect(sys.argv[1]).execute("SELECT * FROM postings WHERE 'text' IN (typeof(spent), typeof(held))"))`
+	output, _ := exec.Command(python, "-c", textQuery, filepath.Join(consumer.Dir, "ledger.db")).CombinedOutput()
+	require.Equal(t, "\n", string(output))
 }
 
 func TestCheckpointWithAnUnlistedShardIsAnError(t *testing.T) {
