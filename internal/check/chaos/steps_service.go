@@ -53,12 +53,12 @@ func disturbServices(kind faultKind) func(*script) {
 // pauseBesideService leaves a published lease that its node cannot withdraw, so that only the service's own checks end it.
 func pauseBesideService(stopsClock bool) func(*script) {
 	return func(s *script) {
-		s.findRoles()
-		s.waitForCounters(s.leader.Machine, "shared_reads", "service_sequenced_writes")
-		// An entry that the paused leader has not applied would keep the service from reading its keys, whatever the lease says.
-		s.workload.areWritesPaused.Store(true)
-		s.sleepTimeouts(0.3)
-		s.beginFaultWithServices(pauseProcess(), []topology.Node{s.leader}, nil)
+		const maxAttemptCount = 8
+		isReadable := false
+		for attempt := 0; attempt < maxAttemptCount && !isReadable && s.err == nil; attempt++ {
+			isReadable = s.pauseReadableLeader()
+		}
+		s.recordExpectation(history.Expectations, isReadable, "the service reads the memory of its paused leader in one of %d attempts", maxAttemptCount)
 		if stopsClock {
 			changeService := func(faults *faultapi.GatewayFaults, isActive bool) { faults.IsClockStopped = isActive }
 			s.beginFaultWithServices(faultKind{description: "clocks of the service stopped", changeService: changeService}, nil, []string{s.leader.Machine})
@@ -67,6 +67,28 @@ func pauseBesideService(stopsClock bool) func(*script) {
 		s.workload.areWritesPaused.Store(false)
 		s.sleepTimeouts(0.5)
 	}
+}
+
+// pauseReadableLeader resumes the leader, and returns false, if its service answers no read during the pause. The leader may have
+// stopped while it was changing its table, and the lease would then decide nothing.
+func (s *script) pauseReadableLeader() bool {
+	s.workload.areWritesPaused.Store(false)
+	s.findRoles()
+	s.waitForCounters(s.leader.Machine, "shared_reads", "service_sequenced_writes")
+	// An entry that the paused leader has not applied would keep the service from reading its keys, whatever the lease says.
+	s.workload.areWritesPaused.Store(true)
+	s.sleepTimeouts(0.3)
+	fault := s.beginFaultWithServices(pauseProcess(), []topology.Node{s.leader}, nil)
+	var readCounts [2]uint64
+	for index := range readCounts {
+		s.sleepTimeouts(0.1)
+		readCounts[index] = s.local.getServiceCounters(s.ctx, s.leader.Machine)["shared_reads"]
+	}
+	if readCounts[0] > 0 && readCounts[1] > readCounts[0] {
+		return true
+	}
+	s.endFault(fault)
+	return false
 }
 
 func (s *script) listTerms() (terms []raft.Term) {
