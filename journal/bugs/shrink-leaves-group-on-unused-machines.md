@@ -4,6 +4,8 @@
 
 **Cause.** Only a plan of members moved the group.
 
-**Fix.** A plan that retires shards does so too. A later growth still ignores machines without nodes, because the document cannot tell them from retired ones.
+**Fix.** A plan that retires shards does so too. A later growth ignored the emptied machines, because the document could not tell them from retired ones. It now lists them as `SpareMachines`, and a growth asks their supervisors.
 
-**Test.** `TestGroupLeavesTheMachinesThatAShrinkEmpties`.
+**Open.** A growth does not see an emptied machine that has restarted, or has no monitor port. A command of 0.4.0 drops the list.
+
+**Tests.** `TestGroupLeavesTheMachinesThatAShrinkEmpties`, `TestGrowthUsesAMachineThatAShrinkHasEmptied`, `TestGrowthAvoidsAMachineThatWasRetiredAfterAShrink`.

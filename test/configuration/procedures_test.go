@@ -122,7 +122,8 @@ func TestGroupKeepsTheFieldsThatAnEarlierReleaseDrops(t *testing.T) {
 	require.Equal(t, expected, actual.FeedEnds)
 }
 
-func TestGroupLeavesTheMachinesThatAShrinkEmpties(t *testing.T) {
+// startShrunkCluster returns a cluster whose shrink has emptied m1.
+func startShrunkCluster(t *testing.T) *cluster {
 	c := startCluster(t)
 	c.startMachines("m4")
 	replaced := c.getClient().GetCluster().GetMachineNodes("m1")
@@ -131,7 +132,25 @@ func TestGroupLeavesTheMachinesThatAShrinkEmpties(t *testing.T) {
 	}
 	c.requireSuccess("shard", "resize", "2", "--retire-after=1s")
 	c.waitForOutput(`done +\d+/\d+ +shard resize`, "plan", "list")
+	return c
+}
+
+func TestGroupLeavesTheMachinesThatAShrinkEmpties(t *testing.T) {
+	c := startShrunkCluster(t)
 	c.requireMachines("m2", "m3", "m4")
+}
+
+func TestGrowthUsesAMachineThatAShrinkHasEmptied(t *testing.T) {
+	c := startShrunkCluster(t)
+	c.requireSuccess("shard", "resize", "3")
+	assert.Contains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")
+}
+
+func TestGrowthAvoidsAMachineThatWasRetiredAfterAShrink(t *testing.T) {
+	c := startShrunkCluster(t)
+	c.requireSuccess("member", "move", "--from=m1")
+	c.requireSuccess("shard", "resize", "3")
+	assert.NotContains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")
 }
 
 func TestDrainWarnsIfTheOnlyOtherCandidateIsDown(t *testing.T) {

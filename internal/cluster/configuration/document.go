@@ -69,6 +69,8 @@ type Document struct {
 	LastRetiredEpoch    raft.Epoch
 	// RemovedNodes have left their shard, or were retired with it, since the last plan that adds nodes. They may still hold their ports.
 	RemovedNodes []topology.Node
+	// SpareMachines have lost nodes with a retired shard, and none since by a change of members. New shards may use them without nodes.
+	SpareMachines []string
 	// FeedEnds is that of topology.Cluster.
 	FeedEnds []kv.FeedID
 }

@@ -148,6 +148,7 @@ var documentFields = wire.TaggedFields[Document]{
 		wire.NewUintField(2, math.MaxUint64, func(id *kv.FeedID) *uint64 { return &id.Number }),
 	}),
 	wire.NewRepeatedField(25, func(d *Document) *[]topology.Node { return &d.RemovedNodes }, nodeFields),
+	wire.NewRepeatedField(26, func(d *Document) *[]string { return &d.SpareMachines }, textFields),
 }
 
 // Clone returns a deep copy.

@@ -3,6 +3,7 @@ package configuration
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -45,8 +46,19 @@ func (d *Document) RetireShards(minCount int) {
 		d.LastRetiredRevision = max(d.LastRetiredRevision, shard.Layout.Revision.Number+1)
 		d.LastRetiredEpoch = max(d.LastRetiredEpoch, shard.FoundingEpoch)
 		d.RemovedNodes = append(d.RemovedNodes, shard.Layout.Nodes...)
+		for _, node := range shard.Layout.Nodes {
+			isEmptied := slices.ContainsFunc(d.ListRunningPlans(), func(plan *Plan) bool { return plan.EmptiedMachine == node.Machine })
+			if !isEmptied && !node.IsLearner && !slices.Contains(d.SpareMachines, node.Machine) {
+				d.SpareMachines = append(d.SpareMachines, node.Machine)
+			}
+		}
 	}
 	d.InitialShardCount, d.Shards = d.GetInitialShardCount(), d.Shards[:count]
+}
+
+// RemoveSpareMachine keeps new shards from the named machine while it has no nodes.
+func (d *Document) RemoveSpareMachine(name string) {
+	d.SpareMachines = slices.DeleteFunc(d.SpareMachines, func(spare string) bool { return spare == name })
 }
 
 // GetFoundingHistory returns the history of the FoundingEpoch of shard.

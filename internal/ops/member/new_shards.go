@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -27,7 +29,11 @@ func (s ShardPlacement) PlaceShards(ctx context.Context, client *adminclient.Cli
 	}
 	p.reserveResources(client.GetDocument())
 	p.reserveBoundPorts = newBoundPortReserver(ctx, p, client)
-	machines, voterCount, allocator := p.listRunningMachines(), client.GetDocument().ComputeVoterCount(), p.newAllocator()
+	machines := slices.Clone(p.listRunningMachines())
+	for _, machine := range listRunningSpareMachines(ctx, client) {
+		machines, listenHosts[machine.Name] = append(machines, machine), machine.ListenHost
+	}
+	voterCount, allocator := client.GetDocument().ComputeVoterCount(), p.newAllocator()
 	if len(machines) < voterCount {
 		return nil, fmt.Errorf("a new shard needs %d running machines, and %d respond", voterCount, len(machines))
 	}
@@ -50,4 +56,22 @@ func (s ShardPlacement) PlaceShards(ctx context.Context, client *adminclient.Cli
 		p.targets = append(p.targets, layout)
 	}
 	return p.targets[cluster.ShardCount:], topology.SpreadLeaders(p.targets, cluster.LeaderZone, true)
+}
+
+// listRunningSpareMachines returns those of the document's spare machines that have no nodes, and whose supervisor responds.
+func listRunningSpareMachines(ctx context.Context, client *adminclient.Client) []topology.Machine {
+	cluster := client.GetCluster()
+	machines := make([]topology.Machine, len(cluster.Machines))
+	var queries sync.WaitGroup
+	for index, machine := range cluster.Machines {
+		if slices.Contains(client.GetDocument().SpareMachines, machine.Name) && len(cluster.GetMachineNodes(machine.Name)) == 0 {
+			queries.Go(func() {
+				if _, err := client.GetMachineStatus(ctx, machine.Name); err == nil {
+					machines[index] = machine
+				}
+			})
+		}
+	}
+	queries.Wait()
+	return slices.DeleteFunc(machines, func(machine topology.Machine) bool { return machine.Name == "" })
 }

@@ -91,6 +91,7 @@ func (p *Plan) fillDrain(document *configuration.Document, steps [][]step, store
 // fillMemberChanges leaves a shard to the plan that changes it already, unless this one needs other members there.
 func (p *Plan) fillMemberChanges(document *configuration.Document, steps [][]step, stored *configuration.Plan) (awaitedIDs []uint64, err error) {
 	stored.Kind, stored.EmptiedMachine, stored.RefusesZoneRisk = configuration.KindMembers, p.emptiedMachine, !p.AcceptsZoneRisk
+	document.RemoveSpareMachine(p.emptiedMachine)
 	reserved := Plan{usedPorts: map[endpoint]bool{}}
 	reserved.reserveResources(document)
 	for shard := range steps {
