@@ -62,6 +62,10 @@ func TestApplicationGatewayConfirmsUsersWithoutItsSeed(t *testing.T) {
 	require.Nil(t, c.getClient().GetDocument())
 
 	seed := startLoadBalancer(t, file.Nodes[0].GetClientAddress())
+	c.requireRefusal(adminclient.ErrNoGroup.Error(), func() error { // That is the response of an admin port.
+		_, err := adminclient.NewClientFromSeeds(t.Context(), []string{seed.Addr().String()}, c.getPath("operator/security"))
+		return err
+	})
 	address := c.startGateway("--seeds", seed.Addr().String(), "--security-dir", c.getPath("operator/security"), "--certificate", c.getPath("operator/security/gateway-application.pem"))
 	c.waitForReply("OK", address, "admin", "SET", "card", "100")
 
