@@ -29,4 +29,4 @@ The limit can still be missed if the load takes over about 1.3 E, or if a long l
 ## Tests
 
 `internal/check/sim/restart_wait_test.go`. The two tests of a lagging majority fail without the fix. Those of holders fail if contacts, the minimum wait or the withholding are removed.
-On processes, the second case took 14.1 to 18.4 s in eight clusters.
+On processes, with disks stalled for the first 6.5 s, the first case took 21.2 and 21.3 s before, and 14.0 and 14.1 s afterwards. The second took 14.1 to 18.4 s in eight clusters.

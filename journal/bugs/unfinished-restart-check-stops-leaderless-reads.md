@@ -5,6 +5,6 @@
 A check ends once a majority without the node has answered with intact logs. It counted only each peer's first answer, and sent no probes after 1.5 E. So it never ended if a needed peer was recovering or down at the restart.
 Much later, the leader fell silent, and the follower probed its peers before the election. It took a commit that it had merely missed for a sign of a rollback, and abstained from queries.
 
-The first answer after a peer's recovery now counts, and a follower whose check has timed out probes the missing voters every E/10. Ignoring such a commit was rejected, because it can be real evidence.
+The first answer after a peer's recovery now counts, and a follower whose check has timed out probes the missing voters at each heartbeat. With an interval of E/10, one seed still silenced the leader before the next probe; a window of one heartbeat remains. Ignoring such a commit was rejected, because it can be real evidence.
 
 `TestRestartCheckEndsWhenAMissingVoterReturns` fails without either part.

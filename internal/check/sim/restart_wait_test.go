@@ -171,8 +171,9 @@ func TestRestartCheckEndsWhenAMissingVoterReturns(t *testing.T) {
 			c.interceptMessage = func(message *raft.Message, _ []byte) bool {
 				return message.From == restarted.id && message.Type == raft.MessagePreVote
 			}
-			c.runFor(c.scaleTimeout(3))
+			c.runFor(c.scaleTimeout(2))
 			c.checkConvergence()
+			c.runFor(2 * c.settings.Timing.HeartbeatInterval)
 			// The restarted node misses a write, and learns of its commit from the probes before an election.
 			leader := c.findLeader()
 			c.cutPair(leader, restarted)

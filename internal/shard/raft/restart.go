@@ -139,7 +139,7 @@ func (g *restartGuard) probeMissingVoters() {
 	if check == nil || g.isRestartCheckRunning() || g.now.Raw < check.lateProbeTime {
 		return
 	}
-	check.lateProbeTime = g.now.Raw.Add(g.scaleTimeout(contactWindowDivisor))
+	check.lateProbeTime = g.now.Raw.Add(g.config.Timing.HeartbeatInterval)
 	for _, peer := range g.listProbedPeers() {
 		if !check.intact.containsNode(peer) {
 			g.host.sendMessage(Message{Type: MessageProbe, To: peer, Probe: g.newProbe(peer)})
