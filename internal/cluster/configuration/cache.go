@@ -75,6 +75,12 @@ func (f CacheFile) SaveDocument(document *Document) error {
 	return vfs.ReplaceFile(string(f), EncodeDocument(document), 0o600)
 }
 
+// Exists is false before the supervisor has stored a document.
+func (f CacheFile) Exists() bool {
+	_, err := os.Stat(string(f))
+	return err == nil
+}
+
 // ShareUsers gives store the users of the file now, and those of each later version until ctx is done. Call it before store.WatchFiles.
 func (f CacheFile) ShareUsers(ctx context.Context, store *security.Store, logger *slog.Logger) {
 	var loaded fs.FileInfo
@@ -86,6 +92,7 @@ func (f CacheFile) ShareUsers(ctx context.Context, store *security.Store, logger
 		if document, _ := f.LoadDocument(); document != nil { // The supervisor reports a damaged file.
 			loaded = info
 			store.SetSharedUsers(document.Users)
+			store.ConfirmUsers()
 		}
 	}
 	loadUsers()

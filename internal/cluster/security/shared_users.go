@@ -16,6 +16,13 @@ func (s *Store) ConfirmUsersUntil(deadline time.Time) {
 	s.requestReload()
 }
 
+// ConfirmUsers ends the effect of ConfirmUsersUntil. It is safe on any goroutine.
+func (s *Store) ConfirmUsers() {
+	if s.usersDeadline.Swap(nil) != nil {
+		s.requestReload()
+	}
+}
+
 func (s *Store) areUsersUnconfirmed() bool {
 	deadline := s.usersDeadline.Load()
 	return deadline != nil && time.Now().After(*deadline)

@@ -12,8 +12,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -99,10 +97,7 @@ func (f *UsersFollower) surveyMachines(ctx context.Context, client *Client) erro
 	}
 	survey, err := client.surveyUsers(ctx, client.selectMachineNodes(), users)
 	hasMajority := slices.ContainsFunc(survey.client.document.Shards, func(shard configuration.Shard) bool {
-		voters := slices.DeleteFunc(slices.Clone(shard.Layout.Nodes), func(node topology.Node) bool {
-			return node.IsLearner || !topology.HasMachine(survey.respondingNodes, node.Machine)
-		})
-		return len(voters) >= raft.ComputeQuorum(shard.Layout.CountVoters())
+		return holdsMajority(survey.respondingNodes, shard.Layout)
 	})
 	if hasMajority || f.known.client == nil || isKnown && !survey.client.document.Revision.IsBefore(f.known.client.document.Revision) {
 		rand.Shuffle(len(survey.respondingNodes), reflect.Swapper(survey.respondingNodes))

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // usersSurvey holds the newest of what some nodes know.
@@ -34,6 +38,37 @@ func (c *Client) selectMachineNodes() (selected []topology.Node) {
 		}
 	}
 	return selected
+}
+
+// IsUnadopted reports whether the machines of a shard's majority respond, and no responding node has a document of this cluster.
+// Its users then change only through the files.
+func (c *Client) IsUnadopted(ctx context.Context) bool {
+	defer c.pooled.CloseIdleConnections() // An admin port admits few connections.
+	var mutex sync.Mutex
+	var respondingNodes []topology.Node
+	hasDocument := false
+	_ = ForEachNode(c.selectMachineNodes(), func(node topology.Node) error { // A silent node does not count.
+		status, err := c.GetStatus(ctx, node)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if origin := status.Replica.GetHistory().Origin; status.Configuration.Revision != (configuration.Revision{}) {
+			hasDocument = hasDocument || origin == 0 || c.cluster.AcceptsIncarnation(origin)
+		} else if err == nil {
+			respondingNodes = append(respondingNodes, node)
+		}
+		return err
+	})
+	return !hasDocument && slices.ContainsFunc(slot.ListShards(c.cluster.ShardCount), func(shard int) bool {
+		return holdsMajority(respondingNodes, c.cluster.GetLayout(shard))
+	})
+}
+
+// holdsMajority reports whether the machines of nodes have a majority of the voters of layout.
+func holdsMajority(nodes []topology.Node, layout topology.Layout) bool {
+	voters := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node topology.Node) bool {
+		return node.IsLearner || !topology.HasMachine(nodes, node.Machine)
+	})
+	return len(voters) >= raft.ComputeQuorum(layout.CountVoters())
 }
 
 // surveyUsers requires a document. The result has known, which may be nil, unless that document or one of nodes has newer users.

@@ -56,7 +56,8 @@ func (b *Backup) checkMemoryLimit(ctx context.Context, cluster *topology.Cluster
 		}
 		return b.mergeSlots(ctx, slots, func(state *kv.State, _ raft.LogTime) error {
 			if usage := state.GetDataSize(); usage >= cluster.MemoryLimit {
-				return fmt.Errorf("the data needs %d bytes of memory, and the limit is %d; nothing was modified: use more shards, or raise memory_limit_mib", usage, cluster.MemoryLimit)
+				return fmt.Errorf("the data needs %d bytes of memory, and the limit is %d; nothing was modified: use more shards, or raise memory_limit_mib "+
+					"(if the backup has that setting: run leasekv init, then leasekv setting set, then restore)", usage, cluster.MemoryLimit)
 			}
 			return nil
 		})

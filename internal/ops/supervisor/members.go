@@ -59,17 +59,23 @@ func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
 	})
 }
 
-// followMembers polls the nodes for new layouts until ctx is done. It alternates between its own
-// nodes and all nodes, so it also works while it has none, or only nodes that are cut off.
+// selectPolledNodes alternates between the supervisor's own nodes and the others, so that it also learns
+// of changes while it has no nodes, or only nodes that are cut off or lack the document.
+func (s *supervisor) selectPolledNodes(cluster *topology.Cluster, pollIndex int) []topology.Node {
+	own := s.selectNodes(cluster)
+	if len(own) == len(cluster.Nodes) || pollIndex%2 == 0 && len(own) > 0 {
+		return own
+	}
+	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node topology.Node) bool { return node.Machine == s.machineName })
+}
+
+// followMembers polls the nodes for new layouts until ctx is done.
 func (s *nodeSet) followMembers(ctx context.Context) {
 	var lastWarningTime time.Time
 	selector := rand.Int()
 	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
 		current, hasDocument := s.cluster.Load(), s.document.Load() != nil
-		nodes, interval := s.selectNodes(current), memberPollInterval
-		if pollIndex%2 == 1 || len(nodes) == 0 {
-			nodes = current.Nodes
-		}
+		nodes, interval := s.selectPolledNodes(current, pollIndex), memberPollInterval
 		polled := nodes[selector%len(nodes)]
 		hasData, err := true, error(nil)
 		if hasDocument {

@@ -1,0 +1,11 @@
+# The gateway of a wiped machine admitted a removed user
+
+**Found by** a model tester of restores. A machine started on an empty directory while the others were paused for 1.3 s. A user whose removal every machine had confirmed then wrote through its gateway.
+
+**Cause.** The supervisor waits only 1 s for the document. Without one, the gateway used the installed `users.toml` until a later poll. That could take over 5 s, because the supervisor could select its own node for ten polls in a row.
+
+**Fix.** A machine's gateway without a stored document answers `CLUSTERDOWN` until it has one, or until a shard's majority responds and no node has one. Every second poll asks another machine.
+
+**Tests.** `TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument`, `TestGatewayOfAClusterWithoutAGroupAdmitsTheUsersOfItsFile`, `TestEverySecondPollAsksAnotherMachine`.
+
+**Cost.** In a secured cluster without a configuration group, a gateway admits clients only once it has reached the admin ports of such a majority. The empty nodes of a wiped machine still use the installed file until that poll.
