@@ -231,7 +231,7 @@ func (c *cluster) requireRestartableGroup(machines ...string) {
 	c.t.Helper()
 	c.killMachines(machines...)
 	c.startMachines(machines...)
-	group := c.getClient().GetGroupClient()
+	group := c.openStore().GetClient().GetGroupClient() // A machine may have been killed before it had stored the last document.
 	require.Equal(c.t, machines, listMachines(group.GetCluster().Nodes))
 	_, err := group.WaitForNodes(testcluster.NewContext(c.t), group.GetCluster().Nodes)
 	require.NoError(c.t, err)
