@@ -7,4 +7,6 @@
 **Fix.** An error reply to `EVAL` or `EVALSHA` has an unknown outcome, unless the script has raised it or no script can return it. `NOSCRIPT`, `OOM` and the refusals during an upgrade are now among those codes. The first fix lacked the last two, so an import retried hashes on a full shard, and `TestPaymentsBeginOnceEveryMachineIsUpgraded` failed.
 The text does not tell the node's other refusals, such as `NOPERM`, from a returned error, so they are reported as unknown too.
 
-**Test.** `TestErrorThatAScriptMayHaveReturnedHasAnUnknownOutcome`.
+A script could also forge those codes with a line end in place of the space, so they are compared after the encoding.
+
+**Tests.** `TestErrorThatAScriptMayHaveReturnedHasAnUnknownOutcome`, `TestLineEndsHideNoReservedCode`.

@@ -4,6 +4,6 @@
 
 **Cause.** The old process exited after a constant 29 s, which covers only the default retry timeout. An `election_timeout` above 10 s raises that timeout too.
 
-**Fix.** The limit is the retry timeout plus 9 s. The same run then approved the debit after 36 s.
+**Fix.** The limit is the retry timeout plus 9 s, and at least the former 29 s, because a pipeline can outlast a short retry timeout. The same run then approved the debit after 36 s.
 
 **Test.** `TestReplacedGatewayOutlastsEveryRequestThatItHolds`.

@@ -4,9 +4,9 @@
 
 **Cause.** In Redis, an error of `EXEC` means that nothing has executed, and phpredis discards it.
 
-**Fix.** A node or gateway closes the connection instead, if its client has sent `MULTI` and `EXEC` each alone, in upper case and in RESP2. phpredis does that, and raises an exception at the close. The manual has always named a lost connection as an uncertain outcome.
+**Fix.** A node or gateway closes the connection instead, if its client is no known library, and has sent each request from `MULTI` to `EXEC` alone, in upper case and in RESP2. phpredis does that, and raises an exception at the close. The manual has always named a lost connection as an uncertain outcome.
 
-**Rejected.** An array with the error for each command made ioredis resolve `exec()`. A model tester showed that an exhausted rate limiter then admitted 20 more requests. A close for every client makes ioredis resend the transaction, and redis-py report a failed watch. Both send `MULTI` with its commands.
+**Rejected.** An array with the error for each command made ioredis resolve `exec()`. A model tester showed that an exhausted rate limiter then admitted 20 more requests. A close for every client makes ioredis resend the transaction, and redis-py report a failed watch. Both usually send `MULTI` with its commands ([the exception](redis-py-repeats-large-uncertain-transaction.md)).
 
 **Tests.** `TestUncertainExecClosesOnlyAClientThatAwaitsEachReply`, `TestUncertainExecInAPipelineAlsoFailsItsLastCommandAfterWatch` and `TestExecThatIsNotProposedFollowsTheReplyToItsLastCommand`.
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -24,8 +25,10 @@ type drainSchedule struct {
 var stopSchedule = drainSchedule{idleTimeout: 50 * time.Millisecond, busyTimeout: 500 * time.Millisecond, exitTimeout: 4 * time.Second}
 
 // newReplacementSchedule outlasts a request that starts just before busyTimeout, and is held for retryTimeout.
+// A short retryTimeout does not shorten it, because each reply restarts that timeout for the rest of a pipeline.
 func newReplacementSchedule(retryTimeout time.Duration) drainSchedule {
 	const busyTimeout = 5 * time.Second
+	retryTimeout = max(retryTimeout, routing.DefaultRetryTimeout)
 	return drainSchedule{idleTimeout: 500 * time.Millisecond, busyTimeout: busyTimeout, exitTimeout: busyTimeout + retryTimeout + stopSchedule.exitTimeout}
 }
 

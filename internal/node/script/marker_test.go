@@ -21,3 +21,13 @@ func TestErrorOfAScriptIsNoMarker(t *testing.T) {
 	}
 	require.Equal(t, "-QUORUM not reached\r\n", string(appendScriptError(nil, "QUORUM not reached")))
 }
+
+func TestLineEndsHideNoReservedCode(t *testing.T) {
+	for _, code := range reservedCodes {
+		for _, separator := range []string{" ", "\n", "\r"} {
+			for _, message := range []string{code + " cause", "ERR " + code + " cause"} {
+				require.Equal(t, "-ERR script error: "+message+"\r\n", string(appendScriptError(nil, strings.ReplaceAll(message, " ", separator))))
+			}
+		}
+	}
+}

@@ -22,12 +22,11 @@ var reservedCodes = []string{
 
 // appendScriptError appends an error whose text a script has chosen.
 func appendScriptError(output []byte, message string) []byte {
-	if slices.ContainsFunc(reservedCodes, func(code string) bool { return strings.HasPrefix(strings.TrimPrefix(message, "ERR "), code) }) {
-		message = "ERR script error: " + message
-	}
 	extended := resp.AppendError(output, truncateMessage(message))
 	// The encoding replaces line ends, so only the frame shows what a receiver sees.
-	if frame, _, _ := resp.ParseReply(extended[len(output):]); unordered.IsMarker(&frame) {
+	frame, _, _ := resp.ParseReply(extended[len(output):])
+	text := strings.TrimPrefix(string(frame.Bytes), "ERR ")
+	if unordered.IsMarker(&frame) || slices.ContainsFunc(reservedCodes, func(code string) bool { return strings.HasPrefix(text, code) }) {
 		return appendScriptError(output, "ERR script error: "+message)
 	}
 	return extended

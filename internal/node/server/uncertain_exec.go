@@ -9,7 +9,7 @@ import (
 
 // In Redis, an error of EXEC means that nothing has executed, so phpredis reports it as a failed watch, which programs repeat.
 // It reports a close correctly. Other libraries resend a transaction after a close, or report that as a failed watch, but they
-// send MULTI with its commands, or in lower case (journal/bugs/uncertain-exec-looks-aborted.md).
+// state a known name, send several requests of it together, or use lower case (journal/bugs/uncertain-exec-looks-aborted.md).
 
 // uncertainWritePrefix begins the error of a write that may have executed. Other errors with that code stand for a refusal.
 const uncertainWritePrefix = "-UNCERTAIN the write may"
@@ -17,8 +17,10 @@ const uncertainWritePrefix = "-UNCERTAIN the write may"
 const execRequest, queuedReply = "*1\r\n$4\r\nEXEC\r\n", "+QUEUED\r\n"
 
 // isSentAlone reports whether the client waits for the reply to the request that is being dispatched, which has that name in RESP2.
+// redis-py does not wait, although it sends a command of more than 6,000 bytes apart from MULTI and EXEC.
 func (c *connection) isSentAlone(arguments [][]byte, name string) bool {
-	return c.version == resp.Version2 && len(c.followingInput) == 0 && string(arguments[0]) == name
+	isUnknownLibrary := c.libraryEvidence < evidenceVersion || c.libraryEvidence == evidenceOtherName
+	return isUnknownLibrary && c.version == resp.Version2 && len(c.followingInput) == 0 && string(arguments[0]) == name
 }
 
 // precedesWatchedExec reports whether the command that is being queued could be the last of a transaction in a pipeline of phpredis.

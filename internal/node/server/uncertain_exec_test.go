@@ -3,7 +3,10 @@ package server
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
 func TestUncertainExecClosesOnlyAClientThatAwaitsEachReply(t *testing.T) {
@@ -30,6 +33,51 @@ func TestUncertainExecClosesOnlyAClientThatAwaitsEachReply(t *testing.T) {
 		h.callOnLoop(func() { h.replica.completeWrites(1, test.outcome) })
 		client.expectReplies(test.expected...)
 	}
+}
+
+// redis-py sends a large command apart from MULTI, and repeats its transaction after a close.
+func TestUncertainExecDoesNotCloseRedisPyAfterASeparateMulti(t *testing.T) {
+	const version = "CLIENT SETINFO LIB-VER 7.4.0 => +OK"
+	for _, test := range []struct {
+		setup    string
+		last     []string
+		expected []string
+	}{
+		{"CLIENT SETINFO LIB-NAME redis-py => +OK\n" + version, []string{"EXEC"}, []string{"-UNCERTAIN ..."}},
+		{version, []string{"EXEC"}, []string{"-UNCERTAIN ..."}},
+		{"PING => +PONG", []string{"INCR b", "EXEC"}, []string{"+QUEUED", "-UNCERTAIN ..."}},
+		{"CLIENT SETINFO LIB-NAME phpredis => +OK\n" + version, []string{"EXEC"}, []string{"EOF"}},
+	} {
+		h := startHarness(t).trackChanges()
+		client, handler := h.connectWithHandler()
+		client.runScript(test.setup)
+		h.callOnLoop(func() { handler.node.SetLibrary(session.Library{}) }) // A gateway accepts a separate MULTI of every library.
+		client.runScript("MULTI => +OK")
+		client.runScript("INCR b => +QUEUED")
+		client.sendCommands(test.last...)
+		h.waitForProposals(1)
+		h.callOnLoop(func() { h.replica.completeWrites(1, replica.ErrUncertain) })
+		client.expectReplies(test.expected...)
+	}
+}
+
+func TestAdoptedConnectionKeepsItsLibraryEvidence(t *testing.T) {
+	h, adoptionErrors := startHarness(t).trackChanges(), make(chan error, 1)
+	client := h.connectClient()
+	client.runScript("CLIENT SETINFO LIB-NAME redis-py => +OK")
+	h.callOnLoop(func() {
+		h.server.HandOverConnections(func(fd int, state []byte) {
+			h.server.handOver = nil
+			h.loop.Post(func() { adoptionErrors <- h.server.AdoptConnection(h.loop, fd, state) })
+		})
+	})
+	require.NoError(t, <-adoptionErrors)
+	client.runScript("MULTI => +OK")
+	client.runScript("INCR b => +QUEUED")
+	client.sendCommands("EXEC")
+	h.waitForProposals(1)
+	h.callOnLoop(func() { h.replica.completeWrites(1, replica.ErrUncertain) })
+	client.expectReplies("-UNCERTAIN ...")
 }
 
 func TestUncertainExecInAPipelineAlsoFailsItsLastCommandAfterWatch(t *testing.T) {
