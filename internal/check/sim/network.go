@@ -19,8 +19,8 @@ type network struct {
 	fingerprint uint64
 	// interceptMessage, if not nil, sees each message first, and returns true to take it over.
 	interceptMessage func(message *raft.Message, encoded []byte) bool
-	// dropsServiceMessage, if not nil, receives the Raft message that is equivalent to a message between services.
-	dropsServiceMessage func(equivalent *raft.Message) bool
+	// interceptServiceMessage, if not nil, receives a message between services, and the Raft message that is equivalent to it.
+	interceptServiceMessage func(equivalent *raft.Message, delivered input) (isTaken bool)
 	// reserveLink is nil before limitLinks, and then returns the delay of a message.
 	reserveLink func(from, to raft.NodeID, size int) time.Duration
 	// damageEntries, if not nil, may change the entries of a message, and so the sender's log, before they are encoded.

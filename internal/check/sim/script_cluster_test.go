@@ -171,10 +171,18 @@ func (r messageRule) matchesMessage(message *raft.Message, sender, receiver *nod
 	return hasType && slices.Contains(r.from, sender) && slices.Contains(r.to, receiver)
 }
 
-func (s *script) matchesAnyRule(message *raft.Message) bool {
-	return slices.ContainsFunc(s.state.rules, func(rule messageRule) bool {
-		return rule.matchesMessage(message, s.nodes[message.From-1], s.nodes[message.To-1])
-	})
+// applyServiceRules drops a message whose entries a rule omits.
+func (s *script) applyServiceRules(equivalent *raft.Message, delivered input) (isTaken bool) {
+	sender, receiver := s.nodes[equivalent.From-1], s.nodes[equivalent.To-1]
+	for _, rule := range s.state.rules {
+		if rule.matchesMessage(equivalent, sender, receiver) {
+			if rule.isHeld {
+				s.state.heldMessages = append(s.state.heldMessages, &event{input: delivered, receiver: receiver})
+			}
+			return rule.isDropped || rule.omitsEntries
+		}
+	}
+	return false
 }
 
 func (s *script) applyRules(message *raft.Message, encoded []byte) (isTaken bool) {

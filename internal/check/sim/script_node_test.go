@@ -35,7 +35,7 @@ var nodeCommands = map[string]func(*script, *node, arguments){
 	"raise-term":     (*script).raiseTerm,
 
 	"kill":       func(_ *script, n *node, _ arguments) { n.endProcess(exitKill, never) },
-	"power-loss": func(_ *script, n *node, _ arguments) { n.endProcess(exitPowerLoss, never) },
+	"power-loss": (*script).cutPower,
 	"start":      (*script).startNode,
 	"pause":      func(s *script, n *node, a arguments) { n.pauseFor(s.parseDuration(a.positional[0])) },
 	"freeze":     (*script).freezeClocks,
@@ -202,6 +202,13 @@ func (s *script) raiseTerm(n *node, a arguments) {
 	s.runFor(3 * s.settings.DiskLatency)
 }
 
+func (s *script) cutPower(n *node, _ arguments) {
+	if service := n.getService(); service != nil {
+		s.state.sharedLogPaths[n] = service.log.GetReference().Path
+	}
+	n.endProcess(exitPowerLoss, never)
+}
+
 // startNode does nothing to a running node.
 func (s *script) startNode(n *node, a arguments) {
 	if text, found := a.options["election-timeout"]; found {
@@ -224,13 +231,25 @@ func (s *script) setClockRate(n *node, a arguments) {
 	}
 }
 
-// failDisk arms a fault. The process that meets it stays down until "start".
+// failDisk arms a fault. The process that meets it stays down until "start". "next-sync" and "error" also
+// reach the shared log, unless the option "only" is "own-log" or "shared-log".
 func (s *script) failDisk(n *node, a arguments) {
-	switch n.hasDiskFault = true; a.positional[0] {
+	var volumes []*vfs.Memory
+	if a.options["only"] != "shared-log" {
+		volumes, n.hasDiskFault = append(volumes, n.disk), true
+	}
+	if a.options["only"] != "own-log" && s.options.UsesService {
+		volumes = append(volumes, n.disk.GetServiceVolume())
+	}
+	switch a.positional[0] {
 	case "next-sync":
-		n.disk.FailNextSync(syscall.EIO)
+		for _, volume := range volumes {
+			volume.FailNextSync(syscall.EIO)
+		}
 	case "error":
-		n.disk.FailAtOperation(s.parseInteger(a.options["operation"]), syscall.EIO)
+		for _, volume := range volumes {
+			volume.FailAtOperation(s.parseInteger(a.options["operation"]), syscall.EIO)
+		}
 	case "crash":
 		n.disk.StopAtOperation(s.parseInteger(a.options["operation"]))
 	case "full":
@@ -252,11 +271,11 @@ func (s *script) damageDisk(n *node, a arguments) {
 	case "roll-back":
 		n.rollBackMachine(s.state.images[n])
 	case "flip-bit":
-		name, offset := s.findRecord(n, a.options["x"])
-		n.disk.FlipBit(dataDirectory, name, 8*offset)
+		volume, path, name, offset := s.findRecord(n, a.options["x"])
+		volume.FlipBit(path, name, 8*offset)
 	case "truncate":
-		name, offset := s.findRecord(n, a.options["x"])
-		n.disk.TruncateFile(dataDirectory, name, offset/vfs.BlockSize*vfs.BlockSize)
+		volume, path, name, offset := s.findRecord(n, a.options["x"])
+		volume.TruncateFile(path, name, offset/vfs.BlockSize*vfs.BlockSize)
 	default:
 		s.t.Fatalf("unknown damage %q", a.positional[0])
 	}
@@ -269,14 +288,22 @@ func (n *node) restoreMachineCopy(image machineImage, options vfs.CopyOptions) {
 	}
 }
 
-// findRecord returns where n's log holds the command that sets x to value.
-func (s *script) findRecord(n *node, value string) (name string, offset int) {
+// findRecord returns where n's log, or else its shared log, holds the command that sets x to value.
+func (s *script) findRecord(n *node, value string) (volume *vfs.Memory, path, name string, offset int) {
 	command := kv.AppendCommand(nil, new(newSetCommand("x", []byte(value))))
 	for _, name := range n.disk.ListFiles(dataDirectory) {
 		if offset := bytes.Index(n.disk.GetContents(dataDirectory, name), command); offset >= 0 && strings.HasPrefix(name, "segment-") {
-			return name, offset
+			return n.disk, dataDirectory, name, offset
+		}
+	}
+	if path, found := s.state.sharedLogPaths[n]; found {
+		volume := n.disk.GetServiceVolume()
+		for _, name := range volume.ListFiles(path) {
+			if offset := bytes.Index(volume.GetContents(path, name), command); offset >= 0 {
+				return volume, path, name, offset
+			}
 		}
 	}
 	s.t.Fatalf("the log of %v does not hold x=%s", n, value)
-	return "", 0
+	return nil, "", "", 0
 }

@@ -32,6 +32,9 @@ func TestFailureCases(t *testing.T) {
 	for _, maxClockPause := range []time.Duration{7 * time.Second, 3 * time.Second, 0} {
 		t.Run(fmt.Sprintf("max_clock_pause=%v", maxClockPause), func(t *testing.T) {
 			datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+				if strings.HasPrefix(filepath.Base(path), "shared_log_") {
+					t.Skip("it needs machine services")
+				}
 				s := &script{t: t, maxClockPause: maxClockPause}
 				datadriven.RunTest(t, path, s.runDirective)
 			})
@@ -41,15 +44,21 @@ func TestFailureCases(t *testing.T) {
 
 // scriptsWithoutService gives the reason for which a script runs only without machine services.
 var scriptsWithoutService = map[string]string{
-	"06_different_timeouts.txt":  "it prints the state of followers, which apply later under a grant",
-	"07_read_before_apply.txt":   "it holds and delivers acknowledgements, and those of services can only be dropped",
-	"17_torn_or_corrupt_log.txt": "it expects each write in the node's own log",
-	"18_failed_sync.txt":         "it expects each write in the node's own log",
-	"elections.txt":              "its repetitions take too long",
+	"06_different_timeouts.txt": "it prints the state of followers, which apply later under a grant",
+	"elections.txt":             "its repetitions take too long",
 }
 
 func TestFailureCasesWithService(t *testing.T) {
 	t.Parallel()
+	for _, usesSequencing := range []bool{false, true} {
+		t.Run(fmt.Sprint("sequencing=", usesSequencing), func(t *testing.T) {
+			t.Parallel()
+			runScriptsWithService(t, Options{UsesService: true, UsesSequencing: usesSequencing})
+		})
+	}
+}
+
+func runScriptsWithService(t *testing.T, options Options) {
 	// These terms are random, and services draw other random numbers before them.
 	unverifiedTerm := regexp.MustCompile(`term[ =]\d{4,}`)
 	maskTerms := func(text string) string { return unverifiedTerm.ReplaceAllString(text, "unverified term") }
@@ -57,7 +66,7 @@ func TestFailureCasesWithService(t *testing.T) {
 		if reason, found := scriptsWithoutService[filepath.Base(path)]; found {
 			t.Skip(reason)
 		}
-		s := &script{t: t, maxClockPause: raft.NewDefaultTiming().MaxClockPause, usesService: true}
+		s := &script{t: t, maxClockPause: raft.NewDefaultTiming().MaxClockPause, clusterOptions: options}
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
 			require.Equal(t, maskTerms(data.Expected), maskTerms(s.runDirective(t, data)), data.Pos)
 			return data.Expected
@@ -68,9 +77,9 @@ func TestFailureCasesWithService(t *testing.T) {
 // script interprets the commands of one file.
 type script struct {
 	*cluster
-	t             *testing.T
-	maxClockPause time.Duration
-	usesService   bool
+	t              *testing.T
+	maxClockPause  time.Duration
+	clusterOptions Options
 	// iteration is the seed of the next cluster, and the value of $i.
 	iteration int
 	output    strings.Builder
@@ -84,6 +93,8 @@ type scriptState struct {
 	rules        []messageRule
 	heldMessages []*event
 	images       map[*node]machineImage
+	// sharedLogPaths holds the shared log of each node at its last power loss.
+	sharedLogPaths map[*node]string
 	// heartbeatCounts counts the appends that each node has sent.
 	heartbeatCounts                      map[raft.NodeID]int
 	lastServingTime, longestGap          time.Duration
@@ -198,14 +209,14 @@ func (s *script) createCluster(a arguments) {
 		configured.SegmentSize, configured.SnapshotLogSize = 4*vfs.BlockSize, 8*vfs.BlockSize
 		configured.RetainedLogSize, configured.SnapshotChunkSize = 1, 1
 	}
-	options := Options{UsesService: s.usesService, UsesSequencing: s.usesService}
+	options := s.clusterOptions
 	if *isTracing {
 		options.Trace = os.Stdout
 	}
 	s.cluster = newCluster(uint64(s.iteration), configured, options)
 	s.t.Cleanup(s.closeNodes)
-	s.state = scriptState{images: map[*node]machineImage{}, heartbeatCounts: map[raft.NodeID]int{}}
-	s.interceptMessage, s.dropsServiceMessage = s.applyRules, s.matchesAnyRule
+	s.state = scriptState{images: map[*node]machineImage{}, sharedLogPaths: map[*node]string{}, heartbeatCounts: map[raft.NodeID]int{}}
+	s.interceptMessage, s.interceptServiceMessage = s.applyRules, s.applyServiceRules
 }
 
 // parseNodes accepts a list such as "n1,n3", "all", "leader" or "previous-leader".

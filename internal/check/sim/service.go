@@ -13,6 +13,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
+const pathServiceFailure Path = "service/failure"
+
 // serviceProcess is one start of a machine's service. It can be paused or killed between any two of its steps.
 type serviceProcess struct {
 	node          *node
@@ -226,6 +228,7 @@ func (s *serviceProcess) writeBatch() {
 func (s *serviceProcess) checkLog(err error) bool {
 	if c := s.node.cluster; err != nil {
 		c.writeTrace("the service of %v fails: %v", s.node, err)
+		c.countPath(pathServiceFailure)
 		s.service.CloseGrants()
 		s.killProcess(c.scaleTimeout(0.1))
 	}

@@ -27,14 +27,16 @@ func (s *serviceProcess) Send(from, to raft.NodeID, data []byte) {
 		equivalent.Entries, _ = grant.ViewEntries(message.EncodedEntries, nil)
 	}
 	route := &c.links[from][to]
-	isLost := c.isMessageLost(route, &equivalent) || c.dropsServiceMessage != nil && c.dropsServiceMessage(&equivalent)
+	encoded := bytes.Clone(data)
+	isLost := c.isMessageLost(route, &equivalent) || c.interceptServiceMessage != nil &&
+		c.interceptServiceMessage(&equivalent, input{run: func() { c.nodes[to-1].receiveServiceMessage(from, encoded, false) }})
 	if c.options.Trace != nil {
 		c.writeTrace("service n%d->n%d %v lost=%t", from, to, &message, isLost)
 	}
 	if isLost {
 		return
 	}
-	encoded, isCorrupted := bytes.Clone(data), c.now < route.corruptingUntil && c.random.drawBool(frameFlipProbability)
+	isCorrupted := c.now < route.corruptingUntil && c.random.drawBool(frameFlipProbability)
 	if isCorrupted {
 		c.flipRandomBit(encoded)
 	}
