@@ -24,8 +24,10 @@ type faultKind struct {
 	// changeService, unless nil, acts on each machine all of whose nodes have the fault.
 	changeService                       serviceChange
 	isOutage, replacesDisk, pausesNodes bool
-	delaysMessages, restartsNodes       bool
+	restartsNodes                       bool
 	loopLag                             time.Duration
+	// roundTripDelay is what each node with the fault adds to a round trip, at most.
+	roundTripDelay time.Duration
 }
 
 // markOutage states that the fault may leave no connected majority.
@@ -86,7 +88,9 @@ func getLinkCounters(counters faultapi.Counters) [2]faultapi.LinkCounters {
 
 func disturbLinks(description string, rule faultapi.LinkRule) faultKind {
 	kind := newSettingsFault(description, injector.AddLinkRule(rule), removeLinkRule(rule), getLinkCounters)
-	kind.delaysMessages = rule.Delay+rule.Jitter > 0
+	if kind.roundTripDelay = rule.Delay + rule.Jitter; rule.Direction == faultapi.DirectionBoth {
+		kind.roundTripDelay *= 2
+	}
 	return kind
 }
 
@@ -128,7 +132,8 @@ func reorderFrames(jitter time.Duration, loss float64) faultKind {
 func lagLoop(lag time.Duration) faultKind {
 	kind := newSettingsFault(fmt.Sprintf("loop lag of %v", lag), injector.LagLoop(lag), injector.LagLoop(0),
 		func(counters faultapi.Counters) uint64 { return counters.LaggedIterations })
-	kind.loopLag, kind.delaysMessages = lag, true
+	// A leader predicts four lags for a round trip, whether or not its followers lag.
+	kind.loopLag, kind.roundTripDelay = lag, 4*lag
 	return kind
 }
 

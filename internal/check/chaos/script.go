@@ -194,7 +194,7 @@ func (s *script) beginFaultWithServices(kind faultKind, nodes []topology.Node, m
 	}
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
 	record.Shards, record.LoopLag = s.listNodeShards(nodes), kind.loopLag
-	record.DelaysMessages, record.RestartsNodes = kind.delaysMessages, kind.restartsNodes
+	record.RoundTripDelay, record.RestartsNodes = kind.roundTripDelay*time.Duration(min(len(nodes), 2)), kind.restartsNodes
 	record.PausesBesideServices = kind.pausesNodes && s.local.hasServices &&
 		slices.ContainsFunc(nodes, func(node topology.Node) bool { return !slices.Contains(machineNames, node.Machine) })
 	current := &activeFault{record: record, end: func(ctx context.Context) error { return applyToAll(ctx, kind.end, false) }}
@@ -255,7 +255,7 @@ func (s *script) forbidAnswers(promise history.Promise, factor float64, nodes ..
 // election timeout, and the wait exceeds the two within which P5 requires a successor.
 func (s *script) waitForDeposal(leaders ...topology.Node) {
 	s.sleepTimeouts(1)
-	if s.cluster.Timing.IsAdaptive() && slices.ContainsFunc(s.active, func(fault *activeFault) bool { return fault.record.DelaysMessages }) {
+	if s.cluster.Timing.IsAdaptive() && slices.ContainsFunc(s.active, func(fault *activeFault) bool { return fault.record.RoundTripDelay > 0 }) {
 		s.sleepFor(s.cluster.Timing.ElectionTimeout - s.scaleTimeout(1))
 	}
 	s.forbidAnswers(history.P4, 1.2, leaders...)

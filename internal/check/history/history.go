@@ -96,9 +96,10 @@ type Fault struct {
 	IsOutage bool `json:"is_outage,omitzero"`
 	// LoopLag is the delay of each iteration of the nodes' event loops.
 	LoopLag time.Duration `json:"loop_lag_ns,omitzero"`
-	// DelaysMessages means that round trips are longer, and RestartsNodes that new processes run by the end.
-	DelaysMessages bool `json:"delays_messages,omitzero"`
-	RestartsNodes  bool `json:"restarts_nodes,omitzero"`
+	// RoundTripDelay is the most by which the fault lengthens a round trip between two nodes.
+	RoundTripDelay time.Duration `json:"round_trip_delay_ns,omitzero"`
+	// RestartsNodes means that new processes run by the end.
+	RestartsNodes bool `json:"restarts_nodes,omitzero"`
 	// PausesBesideServices means that the nodes are paused while a machine service answers read rounds for at least one of them.
 	PausesBesideServices bool `json:"pauses_beside_services,omitzero"`
 	// ReplacesDisk means that the nodes return with an empty, old or damaged directory.

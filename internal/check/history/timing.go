@@ -166,23 +166,26 @@ func (c *shardChecker) checkLongGap(gap Span) {
 	}
 }
 
-// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises are long while the messages of a leader, or
-// those of every majority, are delayed, and for a few seconds afterward. A restarted node assumes the longest promise, which matters
+// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises grow with the delay of a leader's messages, or
+// of those of every majority, and shrink a few seconds after it. A restarted node assumes the longest promise, which matters
 // only if another node has a fault too.
 func (c *shardChecker) findElectionTimeout(gap Span) time.Duration {
+	const roundTripsPerPromise = 10
 	run := c.report.Run
 	isPossibleCause := func(start, end time.Duration) bool {
 		return start <= gap.Start+2*run.ElectionTimeout && gap.Start <= end
 	}
 	shard := &run.Shards[c.shard]
-	hasDelay, hasDelayedLeader, hasRestart, faultyNodes := false, false, false, map[raft.NodeID]bool{}
+	totalDelay, hasDelayedLeader, hasRestart, faultyNodes := time.Duration(0), false, false, map[raft.NodeID]bool{}
 	for _, fault := range run.Faults {
 		if !fault.affectsShard(c.shard) {
 			continue
 		}
 		isRestart := fault.RestartsNodes && isPossibleCause(fault.End, fault.End+run.MaxElectionTimeout)
-		isDelay := fault.DelaysMessages && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout)
-		hasRestart, hasDelay = hasRestart || isRestart, hasDelay || isDelay
+		isDelay := fault.RoundTripDelay > 0 && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout)
+		if hasRestart = hasRestart || isRestart; isDelay {
+			totalDelay += fault.RoundTripDelay
+		}
 		for _, node := range shard.Nodes {
 			if slices.Contains(fault.Nodes, node.ID) && (isRestart || isDelay || isPossibleCause(fault.Start, fault.End)) {
 				faultyNodes[node.ID] = true
@@ -190,8 +193,11 @@ func (c *shardChecker) findElectionTimeout(gap Span) time.Duration {
 			}
 		}
 	}
-	if hasDelayedLeader || hasDelay && 2*len(faultyNodes) >= len(shard.Nodes) || hasRestart && len(faultyNodes) > 1 {
-		return max(run.ElectionTimeout, run.MaxElectionTimeout)
+	switch longestTimeout := max(run.ElectionTimeout, run.MaxElectionTimeout); {
+	case hasRestart && len(faultyNodes) > 1:
+		return longestTimeout
+	case hasDelayedLeader || 2*len(faultyNodes) >= len(shard.Nodes):
+		return min(longestTimeout, run.ElectionTimeout+roundTripsPerPromise*totalDelay)
 	}
 	return run.ElectionTimeout
 }
