@@ -22,6 +22,14 @@ func TestShortAuditOfMachinesPasses(t *testing.T) {
 	requireAuditPass(t, o)
 }
 
+// With this profile, the audit's own limit of P5 is 20 s.
+func TestShortAuditOfTheFastProfilePasses(t *testing.T) {
+	o := getShortOptions(t)
+	o.part, o.shardCount, o.scenario = machinesPart, 1, "pause-leaders,services,cut-zone"
+	o.profile, o.resumeTimeoutCount = "fast", defaultOptions.resumeTimeoutCount
+	requireAuditPass(t, o)
+}
+
 func TestTimeLimitOfResumption(t *testing.T) {
 	if os.Getenv("LEASEKV_TEST_TIME_LIMITS") != "1" {
 		t.Skip("set LEASEKV_TEST_TIME_LIMITS=1 on an otherwise idle host")

@@ -9,8 +9,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
+var fastProfileScenarios = []string{"f2-both", "two-machines", "one-way-cut"}
+
+// TestTimeLimitOfLeaseReads also requires lease reads in these scenarios.
 func TestScenariosKeepThePromisesWithTheFastProfile(t *testing.T) {
-	for _, name := range []string{"f2-both", "two-machines", "one-way-cut"} {
+	for _, name := range fastProfileScenarios {
 		t.Run(name, func(t *testing.T) {
 			options := newTestOptions(t)
 			options.Profile, options.ReadMode = topology.ProfileFast, ""

@@ -81,7 +81,11 @@ func TestTimeLimitOfLeaseReads(t *testing.T) {
 	for _, mode := range []struct{ profile, readMode string }{
 		{topology.ProfileFixedSecond, topology.ReadModeLease}, {topology.ProfileFixedSecond, topology.ReadModeClientLease}, {topology.ProfileFast, ""},
 	} {
-		for _, name := range []string{"f2-both", "f3-machine", "kill-minority", "kill-all"} {
+		names := []string{"f2-both", "f3-machine", "kill-minority", "kill-all"}
+		if mode.profile == topology.ProfileFast {
+			names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, fastProfileScenarios))))
+		}
+		for _, name := range names {
 			t.Run(mode.profile+"/"+mode.readMode+"/"+name, func(t *testing.T) {
 				options := newTestOptions(t)
 				options.Profile, options.ReadMode, options.acceptsQuorumReads = mode.profile, mode.readMode, false
