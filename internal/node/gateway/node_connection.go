@@ -28,6 +28,7 @@ type nodeConnection struct {
 	shard  *shardRoute
 	route  *routing.Connection[*request]
 	socket *eventloop.Conn // nil while dialing
+	parser resp.ReplyParser
 	// handshakeCount replies precede the first request. The last states the node's identity.
 	handshakeCount int
 	isClosed       bool
@@ -111,7 +112,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
 	c.shard.backend.detectClockStop()
 	for consumed < len(input) && !c.isClosed {
-		reply, size, err := resp.ParseReply(input[consumed:])
+		reply, size, err := c.parser.ParseReply(input[consumed:])
 		if err != nil {
 			c.route.HandleClose(err)
 		}

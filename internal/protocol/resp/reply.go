@@ -40,14 +40,31 @@ type Reply struct {
 // ParseReply parses the reply at the start of input, with all nested elements, without allocating.
 // If consumed is 0 and err is nil, the reply is incomplete. Errors wrap ErrProtocol.
 func ParseReply(input []byte) (reply Reply, consumed int, err error) {
+	var parser ReplyParser
+	return parser.ParseReply(input)
+}
+
+// ReplyParser parses the replies of one stream, in a time that does not grow with the number of reads.
+// The zero value is ready for use.
+type ReplyParser struct {
+	// missingCount elements of an incomplete reply follow its first parsedSize bytes.
+	parsedSize, missingCount int
+}
+
+// ParseReply is like the function of that name. After an incomplete reply, input must begin with the previous input.
+func (p *ReplyParser) ParseReply(input []byte) (reply Reply, consumed int, err error) {
 	reply, headerSize, err := parseElement(input)
 	if headerSize == 0 || reply.Count == 0 {
 		return reply, headerSize, err
 	}
-	consumed = headerSize
-	for missingCount := reply.Count; missingCount > 0; missingCount-- {
+	consumed, missingCount := headerSize, reply.Count
+	if p.missingCount > 0 {
+		consumed, missingCount, *p = p.parsedSize, p.missingCount, ReplyParser{}
+	}
+	for ; missingCount > 0; missingCount-- {
 		element, size, err := parseElement(input[consumed:])
 		if size == 0 {
+			p.parsedSize, p.missingCount = consumed, missingCount
 			return Reply{}, 0, err
 		}
 		consumed += size

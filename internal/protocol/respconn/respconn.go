@@ -31,6 +31,7 @@ var largeBufferPool sync.Pool
 type Reader struct {
 	buffer   []byte
 	consumed int
+	parser   resp.ReplyParser
 	replies  []resp.Reply
 	// isTaken means that TakeBytes has given buffer to its caller.
 	isTaken bool
@@ -55,7 +56,7 @@ func (r *Reader) ReadReplies(source io.Reader) ([]resp.Reply, error) {
 	size, readErr := source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 	r.buffer, r.consumed, r.replies = r.buffer[:len(r.buffer)+size], 0, r.replies[:0]
 	for {
-		reply, consumed, err := resp.ParseReply(r.buffer[r.consumed:])
+		reply, consumed, err := r.parser.ParseReply(r.buffer[r.consumed:])
 		if err != nil {
 			return r.replies, err
 		}
