@@ -97,6 +97,20 @@ func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
 	return h.CheckCaughtUp(id)
 }
 
+// checkVoters returns an error if next lacks a quorum, or removes a voter whose replacement is less healthy.
+func (h shardHealth) checkVoters(next topology.Layout) error {
+	for _, node := range h.layout.Nodes {
+		isReplacing := next.FindNode(node.ID) != nil && !node.IsLearner && next.FindNode(node.Replaces) == nil
+		if err := h.checkRunning(node.ID); err != nil && isReplacing && h.checkRunning(node.Replaces) == nil {
+			return fmt.Errorf("node %d runs, but its replacement does not, which leasekv member cancel would remove: %w", node.Replaces, err)
+		}
+		if err := h.checkVoter(node.ID); err != nil && isReplacing && h.checkVoter(node.Replaces) == nil {
+			return fmt.Errorf("node %d is caught up, but its replacement is not: %w", node.Replaces, err)
+		}
+	}
+	return checkQuorum(next, h.checkVoter)
+}
+
 // checkQuorum returns an error unless a majority of the voters of layout pass checkVoter.
 func checkQuorum(layout topology.Layout, checkVoter func(id raft.NodeID) error) error {
 	var problems []string

@@ -382,13 +382,7 @@ func (o *Operator) checkVoters(ctx context.Context, next topology.Layout) error 
 	if err != nil {
 		return err
 	}
-	for _, node := range health.layout.Nodes {
-		isReplacing := next.FindNode(node.ID) != nil && !node.IsLearner && next.FindNode(node.Replaces) == nil
-		if err := health.checkRunning(node.ID); err != nil && isReplacing && health.checkRunning(node.Replaces) == nil {
-			return fmt.Errorf("node %d runs, but its replacement does not, which leasekv member cancel would remove: %w", node.Replaces, err)
-		}
-	}
-	return checkQuorum(next, health.checkVoter)
+	return health.checkVoters(next)
 }
 
 // returnLeadership waits until no drained node leads shard while another could, and for at most returnTimeout until the preferred one does.

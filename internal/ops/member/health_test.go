@@ -1,0 +1,43 @@
+package member
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+func TestVoterIsNotRemovedForALessHealthyReplacement(t *testing.T) {
+	const healthy, impaired, unreachable = 0, 1, 2
+	conditions := map[string]struct {
+		severity  int
+		setStatus func(member *adminclient.MemberStatus, peer *raft.PeerStatus)
+	}{
+		"healthy":     {healthy, func(*adminclient.MemberStatus, *raft.PeerStatus) {}},
+		"empty":       {impaired, func(m *adminclient.MemberStatus, _ *raft.PeerStatus) { m.Status.Replica.IsRecovering = true }},
+		"loading":     {impaired, func(m *adminclient.MemberStatus, _ *raft.PeerStatus) { m.Status.Replica.Role = raft.RoleLoading }},
+		"stopping":    {impaired, func(m *adminclient.MemberStatus, _ *raft.PeerStatus) { m.Status.IsStopping = true }},
+		"stalled":     {impaired, func(_ *adminclient.MemberStatus, peer *raft.PeerStatus) { peer.IsLagging = true }},
+		"unreachable": {unreachable, func(m *adminclient.MemberStatus, _ *raft.PeerStatus) { m.Status = nil }},
+	}
+	for formerName, former := range conditions {
+		for replacementName, replacement := range conditions {
+			health := shardHealth{layout: topology.Layout{Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, Replaces: 3}}}}
+			var peers []raft.PeerStatus
+			for _, node := range health.layout.Nodes {
+				health.Members = append(health.Members, adminclient.MemberStatus{ID: node.ID, Status: &adminapi.NodeStatus{}})
+				peers = append(peers, raft.PeerStatus{ID: node.ID, IsResponsive: true})
+			}
+			health.Leader, health.leader = 1, health.Members[0].Status
+			health.leader.Replica.Peers = peers[1:]
+			former.setStatus(&health.Members[2], &peers[2])
+			replacement.setStatus(&health.Members[3], &peers[3])
+			err := health.checkVoters(topology.Layout{Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 4}}})
+			require.Equal(t, replacement.severity > former.severity, err != nil, "%s node, %s replacement: %v", formerName, replacementName, err)
+		}
+	}
+}
