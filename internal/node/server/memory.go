@@ -63,7 +63,7 @@ func (c *connection) logEviction(cause string) {
 // trackMemory updates the connection's share of Counters.BufferBytes. The share can shrink without
 // notice, so a connection that has one is queued for refreshTrackedMemory.
 func (c *connection) trackMemory() {
-	size := c.keptInputSize + c.transaction.getSize() + c.streamRead.getSize() + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUntransmitted()
+	size := c.keptInputSize + c.transaction.getMemorySize() + c.streamRead.getSize() + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUntransmitted()
 	if size -= untrackedBufferSize; size < 0 || c.isEvicted {
 		size = 0
 	}

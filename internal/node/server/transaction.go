@@ -34,6 +34,8 @@ type transaction struct {
 	// localCommands are the queued commands that the command server answers itself.
 	localCommands      []localCommand
 	commandCount, size int
+	// localOverhead is the memory of localCommands that size omits.
+	localOverhead int
 	// isAborted is true once a command has failed to be queued. refusal, unless nil, is the reply to all commands.
 	isAborted bool
 	refusal   error
@@ -44,6 +46,22 @@ type localCommand struct {
 	arguments [][]byte
 	// index is the position among all commands of the transaction.
 	index int
+}
+
+// The memory of a localCommand, with the spare capacity of its slice, and of each of its arguments.
+const localCommandOverhead, argumentOverhead = 64, 24
+
+func (t *transaction) addLocalCommand(local localCommand) {
+	t.localCommands = append(t.localCommands, local)
+	t.localOverhead += localCommandOverhead + len(local.arguments)*argumentOverhead
+}
+
+// getMemorySize returns the size that counts as buffer memory. t may be nil.
+func (t *transaction) getMemorySize() int {
+	if t == nil {
+		return 0
+	}
+	return t.getSize() + t.localOverhead
 }
 
 func (c *connection) ensureTransaction() *transaction {
@@ -113,7 +131,7 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 		t.dataCommands = resp.AppendCommand(t.dataCommands, arguments...)
 		t.size += len(t.dataCommands) - previousSize
 	default:
-		t.localCommands = append(t.localCommands, localCommand{command, cloneArguments(arguments), t.commandCount})
+		t.addLocalCommand(localCommand{command, cloneArguments(arguments), t.commandCount})
 		t.size += len(resp.AppendCommand(nil, arguments...))
 	}
 	if t.commandCount++; t.commandCount > maxTransactionCommands || t.getSize() > maxTransactionSize {
@@ -128,7 +146,7 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 // abortTransaction follows each error. It makes the EXEC of an open transaction fail.
 func (c *connection) abortTransaction() {
 	if t := c.transaction; c.mode == modeTransaction {
-		t.isAborted, t.dataCommands, t.localCommands = true, nil, nil
+		t.isAborted, t.dataCommands, t.localCommands, t.localOverhead = true, nil, nil, 0
 	}
 }
 

@@ -28,7 +28,8 @@ func readTransaction(reader *wire.Reader) *transaction {
 		if len(local.arguments) > 0 {
 			local.command, _ = resolveCommand(findCommand(local.arguments[0]), local.arguments) // nil after an error
 		}
-		t.localCommands, t.isAborted = append(t.localCommands, local), t.isAborted || local.command == nil || local.command.answer == nil
+		t.addLocalCommand(local)
+		t.isAborted = t.isAborted || local.command == nil || local.command.answer == nil
 	}
 	return t
 }
