@@ -27,6 +27,10 @@ const (
 	MaxAuthenticatedCount = 64
 )
 
+// MaxKeptCount is the number of admitted connections above which a response closes its connection. Otherwise
+// idle ones, such as those of many gateways, would exclude all other clients.
+const MaxKeptCount = MaxAuthenticatedCount * 3 / 4
+
 // handshakeInterval separates the starts of two handshakes, so that they cannot take a node's processors from its reads.
 const handshakeInterval = 2 * time.Millisecond
 
@@ -102,7 +106,9 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 	case !g.admitConnection(request.Context()):
 		return http.StatusServiceUnavailable, fmt.Errorf("this port has reached its limit of %d connections", MaxAuthenticatedCount)
 	}
-	header.Del("Connection")
+	if g.mayKeepConnection() {
+		header.Del("Connection")
+	}
 	return http.StatusOK, nil
 }
 
@@ -171,6 +177,12 @@ func (g *Guard) admitConnection(ctx context.Context) bool {
 		g.authenticated[connection] = true
 	}
 	return g.authenticated[connection]
+}
+
+func (g *Guard) mayKeepConnection() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.authenticated) <= MaxKeptCount
 }
 
 func (g *Guard) isThrottled(address netip.Addr) bool {

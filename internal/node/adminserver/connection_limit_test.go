@@ -17,7 +17,12 @@ import (
 
 func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 	const timeout = 20 * time.Second
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	started := make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/blocking" {
+			started <- struct{}{}
+			<-request.Context().Done()
+		}
 		_, _ = io.WriteString(writer, "{}") // The client reports a failure.
 	}))
 	limitConnections(server.Config)
@@ -28,6 +33,9 @@ func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 			connection, err := net.Dial("tcp", server.Listener.Addr().String())
 			require.NoError(t, err)
 			t.Cleanup(func() { connection.Close() })
+			_, err = io.WriteString(connection, "GET /blocking HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			require.NoError(t, err)
+			<-started
 			last = connection
 		}
 		return last
@@ -42,13 +50,16 @@ func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
 	clocktest.WaitUntil(t, timeout, "a request succeeds", func() bool { return client.StopNode(t.Context(), node) == nil })
 }
 
-func TestRefusedConnectionsAreBounded(t *testing.T) {
+func TestPendingConnectionsAreBounded(t *testing.T) {
 	server := &http.Server{}
 	limitConnections(server)
-	for index := range maxConnectionCount + maxRefusedCount + 1 {
-		connection, _ := net.Pipe()
-		server.ConnContext(t.Context(), connection)
+	connections := make([]net.Conn, maxPendingCount+1)
+	for index := range connections {
+		connections[index], _ = net.Pipe()
+		server.ConnContext(t.Context(), connections[index])
+	}
+	for index, connection := range connections {
 		isClosed := connection.SetDeadline(time.Time{}) != nil
-		require.Equal(t, index == maxConnectionCount+maxRefusedCount, isClosed, "connection %d", index)
+		require.Equal(t, index == 0, isClosed, "connection %d", index)
 	}
 }
