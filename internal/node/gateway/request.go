@@ -87,5 +87,7 @@ func (b *backend) releaseRequest(r *request) {
 	if cap(r.data)+cap(r.reply) <= maxPooledSize {
 		*r = request{data: r.data[:0], reply: r.reply[:0]}
 		b.freeRequests.putValue(r)
+	} else {
+		*r = request{} // The obsolete copy of a hedged read still points to r.
 	}
 }
