@@ -9,3 +9,5 @@ That trusts the reads, so the reply for a starting or retired shard, which any n
 Stamps that go back by up to 10 ms no longer make a time ambiguous: a tester saw 1 ms without a step of the clock.
 
 Tests: `TestDelayedCommitIsInTheStateOrInTheChanges`, `TestOutdatedNodeProvesNothingAboutANewShard`, `TestStampThatIsSlightlyOutOfOrderIsNotAmbiguous`, and `TestExactlyTheReportedTimesAreRestored`, which now joins each state with its changes.
+
+The leader and the service still read the clock before they take a log position. By reading, a pause of over 10 ms just there makes a restore refuse the times within it as ambiguous. No run has shown that.
