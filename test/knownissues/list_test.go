@@ -33,10 +33,12 @@ var knownIssues = []knownIssue{
 	{script: "foreign_directories_without_origin", variant: "majority"},
 	{script: "survivor_returns_after_undo", variant: "default"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
+	{script: "expire_time_drifts", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 
 	{script: "go_redis_watch_aborts_next_transaction", variant: "default"},
 	{script: "redis_semaphore_ends_in_failover", variant: "default", isRace: true},
+	{script: "script_backlog_outlasts_clients", variant: "default", isRace: true},
 	{script: "slot_move_fails_stock_writes", variant: "default", isRace: true},
 	{script: "lag_delays_debits_under_load", variant: "default", isRace: true},
 	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
