@@ -11,5 +11,6 @@ Only the machines of a shard's majority confirm the users. At the start, and 30 
 **Cost.** One TLS handshake with each machine every 5 s. A gateway that a firewall keeps from the admin ports, or whose user is below `read-write`, no longer serves. Requests pay nothing.
 
 **Held writes.** A write that a gateway held for a leader executed up to 20 s after the removal. The connection of a removed user now drops its queue. After a revoked secret, a lost right to write or changed rules, a drop would make writes uncertain. The gateway instead forbids further attempts, so a write in flight gets its reply, and a held one `TRYAGAIN`.
+A model tester showed that a `RESET` behind the write evaded both rules. After a change of a connection's login, any change of the users cancels its held writes.
 
 **Tests.** `TestEveryChangeOfAUserReachesEveryProcess`, `TestOutdatedMachineReadmitsNoRemovedUser`, `TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed`, `TestHeldWriteExecutesOnlyIfItsUserKeepsItsAccess`.

@@ -181,8 +181,10 @@ func TestHeldWriteExecutesOnlyIfItsUserKeepsItsAccess(t *testing.T) {
 		{"rotated", "revoke-previous rotated", "WRONGPASS"},
 		{"demoted", "set-role demoted read-only", "NOPERM"},
 		{"restricted", "set-rules restricted --allow=@read", "NOPERM"},
+		{"reset", "remove reset", "WRONGPASS"},
+		{"switched", "remove switched", "WRONGPASS"},
 	}
-	c, _ := startClusterWithUsers(t, "unchanged", "former", "rotated", "demoted", "restricted")
+	c, _ := startClusterWithUsers(t, "unchanged", "former", "rotated", "demoted", "restricted", "reset", "switched")
 	client, address := c.getClient(), c.getGatewayAddress("m1")
 	files, sockets := security.Directory(c.getPath("operator/security")), map[string]net.Conn{}
 	for _, change := range changes {
@@ -204,8 +206,11 @@ func TestHeldWriteExecutesOnlyIfItsUserKeepsItsAccess(t *testing.T) {
 	for _, node := range nodes { // A write on a connection that has yet to fail would end uncertain instead of being held.
 		testcluster.WaitForOutput(t, c.supervisors[node.Machine], `"node exited"`)
 	}
+	secret, err := os.ReadFile(files.GetSecretFile("unchanged"))
+	require.NoError(t, err)
+	loginChanges := map[string]string{"reset": "RESET\r\n", "switched": "AUTH unchanged " + strings.TrimSpace(string(secret)) + "\r\n"}
 	for user, socket := range sockets {
-		_, err := io.WriteString(socket, "SET {b}"+user+" 0\r\n")
+		_, err := io.WriteString(socket, "SET {b}"+user+" 0\r\n"+loginChanges[user])
 		require.NoError(t, err)
 	}
 	for _, change := range changes[1:] {

@@ -89,6 +89,7 @@ func (s *Server) verifyLogins() {
 		last := len(s.admission.unverified) - 1
 		c := s.admission.unverified[last]
 		s.admission.unverified = slices.Delete(s.admission.unverified, last, last+1)
+		c.cancelWritesOfFormerLogin()
 		if c.isEnding {
 			c.cancelHeldWrites(c.findRole(c.login))
 		} else if !c.refreshRole() && c.isEnding {
@@ -104,6 +105,7 @@ func (s *Server) verifyLogins() {
 // requireAuthentication removes the connection's role, and starts its deadline.
 func (c *connection) requireAuthentication() {
 	loop := c.socket.GetLoop()
+	c.recordLoginChange(login{})
 	c.role, c.rules, c.users, c.login, c.announcedUser = roleConnect, nil, nil, login{}, ""
 	c.pending = &pendingState{
 		deadlineTimer: loop.NewTimer(func() { c.closePending(fmt.Sprintf("no AUTH within %v", AuthenticationTimeout)) }),
@@ -247,6 +249,7 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 
 func (c *connection) finishLogin(accepted login, role role) {
 	c.endAuthentication()
+	c.recordLoginChange(accepted)
 	c.login, c.announcedUser = accepted, ""
 	c.applyRole(role)
 	c.server.admission.authenticated[c] = struct{}{}

@@ -36,6 +36,8 @@ type connection struct {
 	pending *pendingState
 	// announcedUser is the result of the last ASUSER, or empty.
 	announcedUser string
+	// mayHoldWritesOfFormerLogin is explained at recordLoginChange.
+	mayHoldWritesOfFormerLogin bool
 
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.

@@ -21,3 +21,18 @@ func (c *connection) cancelHeldWrites(role role) {
 		holder.CancelWrites(errAccessChanged)
 	}
 }
+
+// recordLoginChange precedes the assignment of next to c.login. The writes before a RESET or an AUTH can no longer be checked
+// against their own login, so the next change of any user cancels them.
+func (c *connection) recordLoginChange(next login) {
+	if c.login != (login{}) && c.login != next && !c.session.IsEmpty() {
+		c.mayHoldWritesOfFormerLogin = true
+	}
+}
+
+func (c *connection) cancelWritesOfFormerLogin() {
+	if holder, isHolder := c.session.(WriteHolder); isHolder && c.mayHoldWritesOfFormerLogin {
+		c.mayHoldWritesOfFormerLogin = false
+		holder.CancelWrites(errAccessChanged)
+	}
+}
