@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -12,9 +13,18 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-// PauseNodes sends SIGSTOP to the nodes.
+// PauseNodes sends SIGSTOP to the nodes, and waits until they have stopped. The other threads of a process run until one has taken the signal.
 func (i *Injector) PauseNodes(nodes []topology.Node) error {
-	return adminclient.ForEachNode(nodes, func(node topology.Node) error { return i.signalNode(node, unix.SIGSTOP) })
+	const stopTimeout = 10 * time.Second
+	return adminclient.ForEachNode(nodes, func(node topology.Node) error {
+		err := i.signalNode(node, unix.SIGSTOP)
+		for deadline := time.Now().Add(stopTimeout); err == nil && !i.IsPaused(node); time.Sleep(time.Millisecond) {
+			if _, err = i.client.FindProcessID(node); err == nil && time.Now().After(deadline) {
+				err = fmt.Errorf("the process has not stopped within %v", stopTimeout)
+			}
+		}
+		return err
+	})
 }
 
 // ResumeNodes sends SIGCONT to the nodes.
