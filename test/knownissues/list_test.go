@@ -35,6 +35,10 @@ var knownIssues = []knownIssue{
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "expire_time_drifts", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
+	{script: "old_directory_loses_shared_log", variant: "default", isRace: true},
+	{script: "keyless_check_misses_old_moves", variant: "default", isRace: true},
+	{script: "abandoned_pipeline_executes_after_outage", variant: "default", isRace: true},
+	{script: "tls_replacement_loses_refusal", variant: "default", isRace: true},
 
 	{script: "go_redis_watch_aborts_next_transaction", variant: "default"},
 	{script: "redis_semaphore_ends_in_failover", variant: "default", isRace: true},
@@ -67,4 +71,5 @@ var knownIssues = []knownIssue{
 	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},
 	{script: "client_refuses_retired_seeds", variant: "default"},
 	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
+	{script: "gateway_refuses_large_evalsha", variant: "default"},
 }
