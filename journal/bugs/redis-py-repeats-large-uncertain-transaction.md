@@ -4,9 +4,10 @@
 
 **Cause.** redis-py sends a piece of more than 6,000 bytes apart from `MULTI`. The gateway took that for phpredis, and closed the connection. redis-py then resends the transaction, or raises `WatchError`.
 
-**Fix.** A library with a known name, or with a version and no name, gets the error. So does any client that has sent two requests of the transaction together. A connection keeps that evidence when it passes to another thread or process.
+**Fix.** A library with a known name, or with a version and no name, gets the error. So does any connection that has once sent `MULTI` alone and then two requests together. A connection keeps that evidence when it passes to another thread or process.
 
-**Tests.** `TestUncertainExecDoesNotCloseRedisPyAfterASeparateMulti`, `TestAdoptedConnectionKeepsItsLibraryEvidence`.
+**Tests.** `TestUncertainExecDoesNotCloseRedisPyAfterASeparateMulti`, `TestOnlyASplitPipelineExemptsLaterTransactionsFromTheClose`, `TestAdoptedConnectionKeepsItsLibraryEvidence`.
 
-**Open.** A redis-py with another name, with neither name nor version, or adopted from a gateway of 0.4.0 can still get the close if it sends every command apart. That needs commands of just over 6,000 bytes or, by its source, hiredis and larger ones.
+**Open.** A redis-py with another name, with neither name nor version, or adopted from a gateway of 0.4.0 can still get the close if every command arrives alone before its connection has given that evidence. That needs commands of just over 6,000 bytes or, by its source, hiredis and larger ones.
+With such commands and no name, 6 of 9 runs showed a double charge before the evidence lasted for the connection, and none of 9 after.
 No reply that was tried suits all clients: phpredis 6 discards a single error, and its `RedisCluster` returns an array of errors, or a malformed one, as `[false]`.

@@ -60,9 +60,10 @@ type connection struct {
 	transaction         *transaction
 	awaitsLocalCommands bool
 
-	// wasMultiAlone is isSentAlone for the last MULTI, until a request arrives together with another.
-	// mayNameLostScript is true if a predecessor has not passed all of its scripts.
+	// wasMultiAlone is isSentAlone for the last MULTI. mayNameLostScript is true if a predecessor has not passed all of its scripts.
 	wasMultiAlone, mayNameLostScript bool
+	// splitsPipelines is explained at detectSplitPipeline.
+	splitsPipelines bool
 	// withholdsQueuedReply is precedesWatchedExec until that EXEC is dispatched, within the same parseRequest.
 	withholdsQueuedReply bool
 
@@ -137,7 +138,8 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 	} else if len(arguments) > 0 {
 		c.server.arguments = arguments
 		c.requestCount++
-		c.followingInput, c.wasMultiAlone = input[consumed:], c.wasMultiAlone && consumed == len(input)
+		c.followingInput = input[consumed:]
+		c.detectSplitPipeline()
 		err := c.runCommand(arguments)
 		if c.followingInput = nil; errors.Is(err, errNeedsMoreInput) {
 			return 0

@@ -23,8 +23,8 @@ type connectionState struct {
 	relay   *relayState
 	session SessionState
 	// A predecessor of 0.4.0 states none of these.
-	areScriptsPassed, wasMultiAlone bool
-	libraryEvidence                 libraryEvidence
+	areScriptsPassed, wasMultiAlone, splitsPipelines bool
+	libraryEvidence                                  libraryEvidence
 }
 
 // maxFlushDelay is how long a leaving connection waits for its client to read. It then takes its unsent replies along,
@@ -52,6 +52,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewBoolField(13, func(s *connectionState) *bool { return &s.wasMultiAlone }),
 	wire.NewStringField(14, func(s *connectionState) *string { return &s.session.RefusedSlots }),
 	wire.NewUintField(15, evidenceKnownName, func(s *connectionState) *libraryEvidence { return &s.libraryEvidence }),
+	wire.NewBoolField(16, func(s *connectionState) *bool { return &s.splitsPipelines }),
 }
 
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.
@@ -88,7 +89,7 @@ func (c *connection) leaveServer() {
 		}
 		state := connectionState{
 			c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay,
-			sessionState, c.areScriptsPassed(), c.wasMultiAlone, c.libraryEvidence,
+			sessionState, c.areScriptsPassed(), c.wasMultiAlone, c.splitsPipelines, c.libraryEvidence,
 		}
 		c.dropRequests()
 		c.server.handOver(fd, connectionStateFields.AppendFields(encodedState, &state))
@@ -115,6 +116,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
 		c.wasMultiAlone, c.mayNameLostScript, c.libraryEvidence = state.wasMultiAlone, !state.areScriptsPassed, state.libraryEvidence
+		c.splitsPipelines = state.splitsPipelines
 		c.adoptRelay(state.relay)
 		c.importSession(state.session)
 		c.ScheduleAdvance() // This server may have a successor already.

@@ -20,7 +20,15 @@ const execRequest, queuedReply = "*1\r\n$4\r\nEXEC\r\n", "+QUEUED\r\n"
 // redis-py does not wait, although it sends a command of more than 6,000 bytes apart from MULTI and EXEC.
 func (c *connection) isSentAlone(arguments [][]byte, name string) bool {
 	isUnknownLibrary := c.libraryEvidence < evidenceVersion || c.libraryEvidence == evidenceOtherName
-	return isUnknownLibrary && c.version == resp.Version2 && len(c.followingInput) == 0 && string(arguments[0]) == name
+	return isUnknownLibrary && !c.splitsPipelines && c.version == resp.Version2 && len(c.followingInput) == 0 && string(arguments[0]) == name
+}
+
+// detectSplitPipeline precedes each request. A client that sends MULTI alone, and then several requests together, is not phpredis.
+// That holds for its later transactions too, whose requests can all arrive alone by chance.
+func (c *connection) detectSplitPipeline() {
+	if c.mode == modeTransaction && c.wasMultiAlone && len(c.followingInput) > 0 {
+		c.splitsPipelines = true
+	}
 }
 
 // precedesWatchedExec reports whether the command that is being queued could be the last of a transaction in a pipeline of phpredis.

@@ -61,6 +61,23 @@ func TestUncertainExecDoesNotCloseRedisPyAfterASeparateMulti(t *testing.T) {
 	}
 }
 
+func TestOnlyASplitPipelineExemptsLaterTransactionsFromTheClose(t *testing.T) {
+	for expected, scripts := range map[string][]string{
+		"-UNCERTAIN ...": {"MULTI => +OK", "PING => +QUEUED\nEXEC => *[+PONG]"},
+		"EOF":            {"MULTI => +OK\nPING => +QUEUED\nEXEC => *[+PONG]", "MULTI => +OK", "EXEC => *[]", "PING => +PONG\nPING => +PONG"},
+	} {
+		h := startHarness(t).trackChanges()
+		client := h.connectClient()
+		for _, script := range append(scripts, "MULTI => +OK", "INCR b => +QUEUED") {
+			client.runScript(script)
+		}
+		client.sendCommands("EXEC")
+		h.waitForProposals(1)
+		h.callOnLoop(func() { h.replica.completeWrites(1, replica.ErrUncertain) })
+		client.expectReplies(expected)
+	}
+}
+
 func TestAdoptedConnectionKeepsItsLibraryEvidence(t *testing.T) {
 	h, adoptionErrors := startHarness(t).trackChanges(), make(chan error, 1)
 	client := h.connectClient()
