@@ -18,24 +18,7 @@ var adaptiveDefects = []*bool{
 	&defect.SharedReadIgnoresWindow,
 }
 
-// serviceDefects have no effect without Options.UsesService.
-var serviceDefects = []*bool{
-	&defect.SharedLeaseKept, &defect.SharedReadIgnoresLock, &defect.SharedReadIgnoresPending,
-	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner, &defect.SharedReadIgnoresMode, &defect.SharedReadIgnoresWindow,
-	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
-	&defect.RecordedGrantIgnored, &defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored, &defect.AnyGrantReplayed,
-	&defect.ClosedGrantAcknowledges, &defect.ServiceCommitUnpublished, &defect.ServiceIgnoresOwner, &defect.ServiceAcksBeforeSync,
-	&defect.ServiceCountsUnsynced, &defect.GrantKeptInNewTerm, &defect.CloseDropsRecords, &defect.QuerySkipsConsumption,
-	&defect.ReadIgnoresServiceCommit, &defect.ServiceAckRenewsLease, &defect.SharedReadIgnoresService, &defect.EarlierReaderRoundCounts,
-}
-
-// sequencingDefects have no effect without Options.UsesSequencing.
-var sequencingDefects = []*bool{
-	&defect.BothAppend, &defect.SendBeforePublish, &defect.PermitTimeStands, &defect.PermitNeverExpires, &defect.StreamContinues,
-	&defect.ReadIgnoresSequenced, &defect.SharedReadIgnoresSequenced, &defect.SharedReadIgnoresSequencedTime, &defect.ScriptIgnoresSequenced,
-}
-
-// TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted
+// TestEveryDefectIsDetected requires a seed with defaultOptions to violate a safety check for each planted
 // defect, and the same seed to pass without it. The switches are global, so nothing runs in parallel.
 func TestEveryDefectIsDetected(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(defect.Switches)) {
@@ -43,17 +26,24 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			isPlanted := defect.Switches[name]
 			defer func() { *isPlanted = false }()
 			*isPlanted = true
+			if fault, found := rareFaults[name]; found {
+				// TestRareFaultsViolateNoCheck runs these seeds without the defect.
+				violations := slices.DeleteFunc(fault.listViolations(), func(violation *Violation) bool { return !violation.Check.IsSafety() })
+				require.NotEmpty(t, violations)
+				t.Logf("%d violations, such as: %v", len(violations), violations[0])
+				return
+			}
 			hasForkScenario := false
 			for scenarioName, scenario := range forkScenarios {
 				// No random seed forks a history. TestForkStopsAfterContact runs these seeds without the defect.
 				if slices.Contains(scenario.defects, name) {
-					require.NotNil(t, scenario.findViolation(), scenarioName)
+					require.NotNil(t, scenario.findViolationWith(defaultOptions), scenarioName)
 					hasForkScenario = true
 				}
 			}
 			for scenarioName, scenario := range grantScenarios {
 				if slices.Contains(scenario.defects, name) {
-					violation := scenario.findViolationWith(Options{UsesService: true})
+					violation := scenario.findViolationWith(defaultOptions)
 					require.NotNil(t, violation, scenarioName)
 					t.Log(violation)
 					hasForkScenario = true
@@ -66,11 +56,10 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			if slices.Contains(adaptiveDefects, isPlanted) {
 				firstSeed = FirstAdaptiveSeed
 			}
-			options := Options{UsesService: slices.Contains(serviceDefects, isPlanted), UsesSequencing: slices.Contains(sequencingDefects, isPlanted)}
-			violation := findViolation(t, options, firstSeed, 20_000, Check.IsSafety)
+			violation := findViolation(t, defaultOptions, firstSeed, 20_000, Check.IsSafety)
 			t.Log(violation)
 			*isPlanted = false
-			if actual := Run(violation.Seed, options).Violation; actual != nil {
+			if actual := Run(violation.Seed, defaultOptions).Violation; actual != nil {
 				t.Errorf("without the defect: %v", actual)
 			}
 		})

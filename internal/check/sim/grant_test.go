@@ -20,7 +20,9 @@ var grantScenarios = map[string]forkScenario{
 func TestGrantScenarios(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range grantScenarios {
-		t.Run(name, func(t *testing.T) { require.Nil(t, scenario.findViolationWith(Options{UsesService: true})) })
+		t.Run(name, func(t *testing.T) {
+			require.Nil(t, scenario.findViolationWith(Options{UsesService: true}, defaultOptions))
+		})
 	}
 }
 

@@ -37,5 +37,5 @@ func TestEveryDefectIsDetectedInMoves(t *testing.T) {
 	// These leave released slots without an owner.
 	checkDetection(MoveOptions{IsAtomic: true}, func(check Check) bool { return check == CheckLiveness },
 		defect.DiscardOnStaleStatus, defect.EffectsAtAnyPosition, defect.ActivateNeedsEqualPosition)
-	checkDetection(MoveOptions{}, Check.IsSafety, defect.ReadIgnoresOwnership, defect.WriteBehindRelease, defect.PendingIgnoresRelease)
+	checkDetection(MoveOptions{Options: defaultOptions}, Check.IsSafety, defect.ReadIgnoresOwnership, defect.WriteBehindRelease, defect.PendingIgnoresRelease)
 }

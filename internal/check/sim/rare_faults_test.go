@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// defaultOptions match the default settings of a cluster.
+var defaultOptions = Options{UsesService: true, UsesSequencing: true}
+
+// rareFault is a fault that few random seeds with defaultOptions inject into a healthy shard.
+type rareFault struct {
+	firstSeed uint64
+	inject    func(*faultGenerator)
+}
+
+// rareFaults is indexed by the planted defect that the fault must expose.
+var rareFaults = map[string]rareFault{
+	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
+	"promise-forgotten":    {1, (*faultGenerator).restartFollowersOfCutLeader},
+	"short-promise-stored": {FirstAdaptiveSeed, func(i *faultGenerator) {
+		i.findLeader().endProcess(exitKill, 0)
+		i.checkConvergence()
+		i.runFor(time.Second)
+		if i.lengthenPromise(i.findLeader()) {
+			i.restartFollowersOfCutLeader()
+		}
+	}},
+}
+
+// stepClocksOfPausedLeader lets the service see a step of both clocks before its leader can revoke the permit.
+func (i *faultGenerator) stepClocksOfPausedLeader() {
+	i.runFor(2 * i.settings.Timing.HeartbeatInterval)
+	for range 6 {
+		i.startSteadyWrites(2, i.computeCommitTime())
+		i.runFor(i.computeCommitTime())
+	}
+	i.runFor(2 * i.computeCommitTime())
+	leader := i.findLeader()
+	if !leader.isolateClockFault() {
+		return
+	}
+	leader.pauseFor(2 * i.computeCommitTime())
+	leader.clock.raw.stepForward(time.Hour)
+	leader.clock.boot.stepForward(time.Hour)
+	leader.recordClockGain(&leader.clock.raw)
+	i.scheduleStreams(4, 0)
+	i.runFor(i.scaleTimeout(2))
+}
+
+// restartFollowersOfCutLeader drops only the leader's appends, so that it answers the checks of restarted followers.
+func (i *faultGenerator) restartFollowersOfCutLeader() {
+	leader := i.findLeader()
+	i.interceptMessage = func(message *raft.Message, _ []byte) bool {
+		return message.From == leader.id && message.Type == raft.MessageAppend
+	}
+	i.runFor(i.scaleTimeout(0.07)) // The appends in flight arrive first.
+	for _, follower := range i.listOtherNodes(leader) {
+		follower.endProcess(exitKill, 0)
+	}
+	i.readFromFormerLeader(leader)
+}
+
+// listViolations returns the violations of all seeds.
+func (f rareFault) listViolations() (violations []*Violation) {
+	const seedCount = 40
+	for seed := f.firstSeed; seed < f.firstSeed+seedCount; seed++ {
+		c := newCluster(seed, drawSettings(seed), defaultOptions)
+		if violation := c.catchViolation(func() {
+			c.initializeShard()
+			c.checkConvergence()
+			f.inject(newFaultGenerator(c))
+		}); violation != nil {
+			violations = append(violations, violation)
+		}
+		c.closeNodes()
+	}
+	return violations
+}
+
+func TestRareFaultsViolateNoCheck(t *testing.T) {
+	t.Parallel()
+	for name, fault := range rareFaults {
+		t.Run(name, func(t *testing.T) { require.Empty(t, fault.listViolations()) })
+	}
+}
