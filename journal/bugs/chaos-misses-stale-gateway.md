@@ -14,10 +14,21 @@
 
 | Check | Change |
 |---|---|
-| Tests named after `fast` ran `fixed-1s` | They run `fast`, and so does `TestTimeLimitOfLeaseReads` |
+| Tests named after `fast` ran `fixed-1s` | They run `fast`. `TestTimeLimitOfLeaseReads` requires lease reads in every `fast` scenario, and a short audit uses the profile, with a P5 limit of 20 s |
 | 200 simulator seeds used sequencing | 800 do, as do a quarter of the seeds from 5000 on, and the scenarios of forks, divergence, identity and moves |
-| With `fast`, a delay on any one node raised the limit of P5 tenfold | It must affect a leader, or leave no healthy majority |
+| Scripts 07, 17 and 18 skipped the service | They run with it, and `shared_log_failed_sync.txt` fails each log alone. Scripts with the service run both with and without sequencing; 06 and `elections.txt` still run without it |
+| With `fast`, a delay on any one node raised the limit of P5 tenfold | It must affect a leader, or leave no healthy majority, and adds only ten times its share of a round trip to E |
 | An expected-failure test with a race accepted a script that no longer set up | It fails after four such attempts |
 | The comparison with Valkey had 300 random pipelines | It has 600 again |
+| No test ran the refresh timer of redis-semaphore in a failover | `redis_semaphore_ends_in_failover.py` is an expected failure |
 | The model of adaptive promises had one restart | A case with two rounds has two |
-| Three tests of interrupted member changes disable the configuration group | Unchanged. They send steps without a plan, which a cluster with a group refuses; `test/configuration` interrupts plans |
+| Three tests of interrupted member changes disable the configuration group | Unchanged. They send steps without a plan, which a cluster with a group refuses; `test/configuration` interrupts plans, and `interrupted_plans_test.go` adds the uncommitted drain and the port conflict. Only the simulation of `internal/ops/member` delivers a plan's step late |
+
+## Planted defects with the default settings
+
+`TestEveryDefectIsDetected` ran most defects without the service. With service and sequencing, 121 of 124 were detected by a scenario or within 340 seeds. The other three were not in four minutes of seeds each:
+
+- `promise-forgotten` and `short-promise-stored`. Script 04 does detect the first.
+- `permit-never-expires`, which always used sequencing. The random clock step runs the leader's loop before the service sees the step.
+
+`rare_faults_test.go` injects their faults directly, and at least 10 of its 40 seeds detect each. The test now uses the default settings for all defects. No stricter check found a bug in the product.
