@@ -2,8 +2,8 @@
 
 **Found by** a run of `TestEveryDefectIsDetected`, which the kernel killed at 121 GB. An earlier hang at 124 GB had stayed unexplained, and may have had this cause.
 
-**Cause.** The collector ran at 600% without a limit. With `gctrace`, 15 to 35% of the heap survived each cycle, so each target was about twice the previous one, although 1 MB was live at the end. What survives one cycle was not identified; pools and finalizers have that effect.
+**Cause.** All sessions shared one pool of requests. A run that kept a pointer to a released request thereby kept the run that used it next, and so on. Disabling the pool took the live heap of one sweep from over 20 GB to 0.9 GB. The first guess was the setting of the collector, and a soft memory limit did not help.
 
-**Fix.** A soft limit of 2 GiB and 128 MiB for each worker.
+**Fix.** Each group has its own pool. A node has one group, so nothing changes there.
 
-**Test.** `TestTunedCollectorBoundsTheHeap` checks that the limit is set.
+**Test.** `TestGroupsShareNoRequest`.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -87,6 +88,8 @@ type Group struct {
 
 	mayHoldLease, isRemoved bool
 	leaders                 leaderHistory
+	// requestPool is not global, because stale pointers to its requests would then keep all later runs of the simulator alive.
+	requestPool sync.Pool
 	// lateRefreshCount is the number of open sessions with Library.RefreshesMapLate.
 	lateRefreshCount int
 	// throttled sessions wait for the replica to admit their next write.

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -69,8 +68,6 @@ const (
 	sliceHeaderSize     = 24
 )
 
-var requestPool = sync.Pool{New: func() any { return new(Request) }}
-
 func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendResult != nil }
 
 // GetUser implements replica.UserWriteWaiter.
@@ -107,8 +104,9 @@ func (r *Request) releaseRequest() {
 	if r.isAbandoned {
 		*r = Request{isAbandoned: true}
 	} else if cap(r.data)+cap(r.reply)+cap(r.Arguments)*sliceHeaderSize <= maxPooledBufferSize {
+		group := r.session.group
 		*r = Request{data: r.data[:0], Arguments: r.Arguments[:0], reply: r.reply[:0]}
-		requestPool.Put(r)
+		group.requestPool.Put(r)
 	}
 }
 

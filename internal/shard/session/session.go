@@ -210,7 +210,10 @@ func (s *Session) RefreshLastReply(appendReply func(output []byte) []byte) {
 
 func (s *Session) newRequest(command *Command, version resp.Version, keySlot int) *Request {
 	s.measureArrival()
-	r := requestPool.Get().(*Request)
+	r, isPooled := s.group.requestPool.Get().(*Request)
+	if !isPooled {
+		r = new(Request)
+	}
 	r.session, r.command, r.Version, r.slot = s, command, version, keySlot
 	r.arrivalTime, r.acceptsFollower, r.user = s.arrivalTime, s.acceptsFollower, s.user
 	if command != nil {
