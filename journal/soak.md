@@ -71,7 +71,7 @@ An hour at b33963f was healthy at its 46th round, but its machine was shut down 
 
 `chaos random --shards 64 --duration 30m --gateways --request-id-retention 5m --check-timeout 2m`, seed 1959474290, on 22 CPUs that were 89% busy, with 0.7% steal.
 It sent 394,742 reads/s and 24,587 writes/s under 3,964 faults, and 10.5 million requests failed under them. `random` was chosen because `soak` has no consumer of the feed, so this run says nothing about leaks.
-The nodes' directories reached 27 GB. No answer was wrong: P1, P2, P4 and P6 to P9 held over 800 million answers. The run still **failed**, for two reasons. Both were corrected later: [the restart](bugs/restart-wait-delays-lease.md) and [the check](bugs/three-false-alarms-of-the-checkers.md).
+The nodes' directories reached 27 GB. No answer was wrong: P1, P2, P4 and P6 to P9 held over 800 million answers. The run still **failed**, for two reasons. [The check](bugs/three-false-alarms-of-the-checkers.md) was corrected later, and [the restart](bugs/restart-wait-delays-lease.md) only in part.
 
 **P5 was violated twice,** with gaps of 22.2 and 21.3 s. Both were `f1-restart`, in the same round: three voters restart with a loop lag of 300 ms, and the other two are unreachable.
 

@@ -58,6 +58,18 @@ func TestKnownIssueWinnerOnVeryNarrowLinksResumesLate(t *testing.T) {
 	require.Positive(t, countLateRuns(160*time.Millisecond), "at 6 KB/s")
 }
 
+// journal/bugs/restart-wait-delays-lease.md
+func TestKnownIssueLongLoadDelaysTheLeaseOfALaggingMajority(t *testing.T) {
+	t.Parallel()
+	for _, loadDuration := range []time.Duration{8 * time.Second, 11 * time.Second} {
+		forEachRestartShard(t, 5, func(c *cluster) {
+			restartLaggingMajority(c, loadDuration)
+			require.False(t, c.runUntil(c.scaleTimeout(2), c.hasServingNode), "seed %d", c.seed)
+			require.True(t, c.runUntil(loadDuration, c.hasServingNode), "seed %d:%s", c.seed, c.describeNodes())
+		})
+	}
+}
+
 // journal/bugs/holders-of-a-long-tail-hand-over-forever.md
 func TestKnownIssueLongTailIsNeverCommittedOnVeryNarrowLinks(t *testing.T) {
 	t.Parallel()

@@ -40,15 +40,20 @@ func restartWithLoad(duration time.Duration, nodes ...*node) {
 	}
 }
 
-func TestLaggingMajorityWaitsForSilentPeersWhileItLoads(t *testing.T) {
+// restartLaggingMajority restarts three nodes of five, to which the others stay silent.
+func restartLaggingMajority(c *cluster, loadDuration time.Duration) {
+	c.partitionSide(c.nodes[1:4], never)
+	c.nodes[0].endProcess(exitPowerLoss, never)
+	c.lagAllNodes(reportedLoopLag)
+	restartWithLoad(loadDuration, c.nodes[1:4]...)
+}
+
+func TestLaggingMajorityServesWithinTwoTimeoutsAfterAShortLoad(t *testing.T) {
 	t.Parallel()
-	for _, loadDuration := range []time.Duration{0, 4 * time.Second, 8 * time.Second, 11 * time.Second} {
+	for _, loadDuration := range []time.Duration{0, 4 * time.Second} {
 		t.Run(fmt.Sprint(loadDuration), func(t *testing.T) {
 			forEachRestartShard(t, 5, func(c *cluster) {
-				c.partitionSide(c.nodes[1:4], never)
-				c.nodes[0].endProcess(exitPowerLoss, never)
-				c.lagAllNodes(reportedLoopLag)
-				restartWithLoad(loadDuration, c.nodes[1:4]...)
+				restartLaggingMajority(c, loadDuration)
 				require.True(t, c.runUntil(c.scaleTimeout(2), c.hasServingNode), "seed %d:%s", c.seed, c.describeNodes())
 			})
 		})
@@ -71,7 +76,7 @@ func rollBackBesideHolder(c *cluster) (holder, rolledBack *node) {
 }
 
 // The simulator reports a leader that lacks the write.
-func TestRolledBackNodeWaitsForEveryHolderThatItHearsWhileItLoads(t *testing.T) {
+func TestRolledBackNodeWaitsForAHolderForATimeoutAfterItsLoad(t *testing.T) {
 	t.Parallel()
 	const loadDuration = 20 * time.Second
 	for name, delayHolder := range map[string]func(c *cluster, holder *node){
@@ -79,12 +84,15 @@ func TestRolledBackNodeWaitsForEveryHolderThatItHearsWhileItLoads(t *testing.T) 
 			holder.endProcess(exitPowerLoss, c.scaleTimeout(0.9))
 			holder.stallDiskFor(c.scaleTimeout(0.9) + loadDuration)
 		},
-		"answers a ping and is cut off": func(c *cluster, holder *node) {
+		"is connected at the start and is cut off": func(c *cluster, holder *node) {
 			c.runFor(c.scaleTimeout(0.1))
 			c.partitionSide([]*node{holder}, c.scaleTimeout(0.8)+loadDuration)
 		},
-		"is cut off until just after the load": func(c *cluster, holder *node) {
-			c.partitionSide([]*node{holder}, c.scaleTimeout(0.2)+loadDuration)
+		"is cut off until long after the load": func(c *cluster, holder *node) {
+			c.partitionSide([]*node{holder}, c.scaleTimeout(0.8)+loadDuration)
+		},
+		"starts long after the load": func(c *cluster, holder *node) {
+			holder.endProcess(exitPowerLoss, c.scaleTimeout(0.8)+loadDuration)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -88,7 +88,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 	}}
 	node := &c.localNode
 	c.deliveries = deliveryLimiter{localNode: node, host: c, inFlight: map[NodeID]entryDelivery{}}
-	c.restart = restartGuard{localNode: node, host: c, deliveries: &c.deliveries, check: &restartCheck{processStart: now.Raw, pingTime: now.Raw, logs: map[NodeID]Position{}}}
+	c.restart = restartGuard{localNode: node, host: c, deliveries: &c.deliveries, check: &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}}}
 	c.election = election{localNode: node, host: c, restart: &c.restart}
 	c.query = querier{localNode: node, host: c, deliveries: &c.deliveries, outbox: &c.outbox}
 	c.outage = outageDetector{localNode: node, host: c, query: &c.query}
@@ -212,8 +212,6 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		deadline = min(deadline, c.advanceContact(), c.query.advanceQuery(), c.outage.advanceOutage(), c.advanceLatency())
 		deadline = min(deadline, c.getCommitWriteTime())
 		c.checkInvariants()
-	} else {
-		deadline = c.restart.pingPeersWhileLoading()
 	}
 	return min(deadline, c.advanceRelease())
 }

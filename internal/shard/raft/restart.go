@@ -28,13 +28,13 @@ type restartGuard struct {
 }
 
 type restartCheck struct {
-	// start is when the data is loaded: only then can the node probe its peers.
+	// The timeouts run from start, when the data is loaded: only then can the node ask its peers.
 	processStart, start clock.Instant
-	// silent holds the first ping to each peer that has sent nothing, and contacts the last message from each other.
-	silent, contacts nodeTimes
-	// pingTime and lateProbeTime are when the next pings, and the next probes after the timeouts, are due.
-	pingTime, lateProbeTime clock.Instant
-	answered                nodeTimes
+	// contacts holds the last message from each peer.
+	contacts nodeTimes
+	// lateProbeTime is when the next probes after the timeouts are due.
+	lateProbeTime clock.Instant
+	answered      nodeTimes
 	// intact holds those of answered that are not recovering, and best is their most up-to-date
 	// log. A recovering node cannot be elected, so waiting for its log would only delay the voter
 	// that holds the committed entries until the check has timed out.
@@ -88,7 +88,7 @@ func (g *restartGuard) listProbedPeers() (peers []NodeID) {
 }
 
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
-// that ends at position: once each probed peer has answered or its getAnswerDeadline has passed, and
+// that ends at position: once all probed peers have answered or the election timeout has passed, and
 // for a log older than the best answer only after 1.5 election timeouts.
 func (g *restartGuard) getRestartVoteTime(position Position) clock.Instant {
 	check := g.check
@@ -103,7 +103,7 @@ func (g *restartGuard) getRestartVoteTime(position Position) clock.Instant {
 	}
 	voteTime := check.start
 	for _, peer := range g.listProbedPeers() {
-		deadline := g.getAnswerDeadline(peer)
+		deadline := check.start.Add(g.config.Timing.ElectionTimeout)
 		if index := check.answered.findIndex(peer); index >= 0 {
 			deadline = min(deadline, check.answered[index].time)
 		}

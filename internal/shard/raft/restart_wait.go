@@ -2,63 +2,18 @@ package raft
 
 import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
 
-// The timeouts of the restart check leave P5 no time for a load before them, or for a whole election under lag after
-// them. So both overlap with the wait, as far as the awaited peers are silent (journal/bugs/restart-wait-delays-lease.md).
+// The restart check's wait for a newer log leaves P5 no time for a whole election under lag after it. So the election
+// overlaps with that wait, as far as the awaited peers are silent (journal/bugs/restart-wait-delays-lease.md).
 
-// Intervals, as divisors of the election timeout.
-const (
-	// loadPingDivisor gives the interval between the pings of a loading node.
-	loadPingDivisor = 20
-	// minAnswerWaitDivisor gives the shortest wait for the answers to probes. It exceeds two round trips under F1.
-	minAnswerWaitDivisor = 4
-	// earlyVoteDivisor gives the time by which a withheld vote may be cast early, which a pre-vote and a vote need
-	// under F1. The holders of newer logs must have been silent for as long.
-	earlyVoteDivisor = 4
-)
-
-// pingPeersWhileLoading shows the peers that this node runs, and makes the loaded ones answer. It returns when the next pings are due.
-func (g *restartGuard) pingPeersWhileLoading() clock.Instant {
-	check := g.check
-	if check == nil || g.state.FeatureVersion < FeatureVersionCorrections {
-		// A peer of an earlier release would be silent while it loads.
-		return clock.Never
-	}
-	if g.now.Raw >= check.pingTime {
-		check.pingTime = g.now.Raw.Add(g.scaleTimeout(loadPingDivisor))
-		for _, member := range g.log.getMembership() {
-			if member.ID == g.config.ID {
-				continue
-			}
-			if !check.silent.containsNode(member.ID) && !check.contacts.containsNode(member.ID) {
-				check.silent.addNode(member.ID, g.now.Raw)
-			}
-			g.host.sendMessage(Message{Type: MessagePing, To: member.ID, Ping: &Ping{}})
-		}
-	}
-	return check.pingTime
-}
+// earlyVoteDivisor gives, from the election timeout, the time by which a withheld vote may be cast early, which a
+// pre-vote and a vote need under F1. The holders of newer logs must have been silent for as long.
+const earlyVoteDivisor = 4
 
 // recordContact notes any message from peer, even one that is refused.
 func (g *restartGuard) recordContact(peer NodeID) {
-	if g.check == nil || g.isLoaded && !g.isRestartCheckRunning() {
-		return
+	if g.check != nil && (!g.isLoaded || g.isRestartCheckRunning()) {
+		g.check.contacts.addNode(peer, g.now.Raw)
 	}
-	g.check.contacts.addNode(peer, g.now.Raw)
-	// A wait that has ended must not resume under a leader, whose lease may depend on this node.
-	if g.host.GetLeader() == None || g.now.Raw < g.getAnswerDeadline(peer) {
-		g.check.silent.removeNode(peer)
-	}
-}
-
-// getAnswerDeadline returns the end of the wait for peer. It lasts one election timeout from the end of the load, or
-// from the first ping if peer has sent nothing at all.
-func (g *restartGuard) getAnswerDeadline(peer NodeID) clock.Instant {
-	check, timeout := g.check, g.config.Timing.ElectionTimeout
-	index := check.silent.findIndex(peer)
-	if index < 0 {
-		return check.start.Add(timeout)
-	}
-	return max(check.silent[index].time.Add(timeout), check.start.Add(g.scaleTimeout(minAnswerWaitDivisor)))
 }
 
 // getEarlyVoteTime returns the instant from which this node may cast a vote for a log that ends at position. The
