@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"time"
 )
 
 const (
@@ -24,9 +25,9 @@ type PortRange struct {
 
 // ReservePorts finds count consecutive free ports outside the host's ephemeral range, so that no
 // outgoing connection takes one. Until Release, no other caller on this host receives them, also
-// while a node that uses them is down.
+// while a node that uses them is down. If other callers hold too many, it waits for up to a minute.
 func ReservePorts(count int) (*PortRange, error) {
-	const attemptCount = 200
+	const immediateCount, attemptCount, retryDelay = 200, 6200, 10 * time.Millisecond
 	firstPort, endPort := selectPortRange(readEphemeralRange())
 	// A machine that joins takes a further monitor port, and its nodes skip the ports kept for those.
 	const spareCount = 80
@@ -38,7 +39,9 @@ func ReservePorts(count int) (*PortRange, error) {
 		if err = ports.lockAndProbe(blockCount * blockSize); err == nil {
 			return ports, nil
 		}
-		ports.Release()
+		if ports.Release(); attempt >= immediateCount {
+			time.Sleep(retryDelay)
+		}
 	}
 	return nil, fmt.Errorf("no %d consecutive free ports between %d and %d: %w", count, firstPort, endPort, err)
 }
