@@ -119,6 +119,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Ten times peak on 256 shards](shard-count.md)
 - [Timing every command](command-times.md)
 - [The fixes since a048044 cost the read target at peak](cost-of-fixes.md)
+- [What the fixes after 0.4.0 cost](cost-of-fixes-after-0.4.0.md)
 - [The machine service](machine-service.md)
 - [Reads from shared memory](shared-memory-reads.md)
 - [Performance of the first release](first-release-performance.md)

@@ -1,0 +1,22 @@
+# What the fixes after 0.4.0 cost
+
+`benchmarks/measure.py` ran d79a699c and b7d9cdcb alternately, three times each, at peak on 64 x 5 nodes with 2 million keys, for 10 s, on 32 vCPUs. Every answer was checked, and none was wrong.
+Each cell lists the three runs in order. Latencies are in milliseconds, and the steal is in vCPUs.
+
+| Route | Build | Read p99 | Debit p99 | Cores | Generator's lag | Steal |
+|---|---|---|---|---|---|---|
+| Go client | 0.4.0 | 1.55, 1.62, 1.31 | 6.5, 6.7, 6.1 | 10.0, 10.2, 9.3 | 0.18, 0.21, 0.14 | 0.0, 0.1, 0.0 |
+| | Fixed | 1.63, 1.36, 1.41 | 7.3, 6.2, 6.6 | 10.3, 9.7, 9.9 | 0.23, 0.15, 0.16 | 0.2, 0.0, 0.0 |
+| Routed by the generator | 0.4.0 | 1.41, 1.55, 1.18 | 6.9, 7.4, 6.2 | 11.8, 11.9, 11.0 | 0.32, 0.46, 0.20 | 0.2, 0.6, 0.0 |
+| | Fixed | 4.99, 1.31, 1.17 | 19, 6.6, 6.1 | 12.5, 11.5, 10.9 | 1.74, 0.23, 0.20 | 6.2, 0.1, 0.0 |
+| Plain clients at any gateway | 0.4.0 | 3.49, 3.10, 2.34 | 10, 9.2, 7.5 | 13.2, 13.1, 12.2 | 0.71, 0.58, 0.21 | 0.9, 0.6, 0.0 |
+| | Fixed | 8.96, 2.43, 2.46 | 20, 7.7, 8.3 | 14.1, 12.4, 12.3 | 1.63, 0.21, 0.22 | 5.9, 0.0, 0.0 |
+
+The steal explains more than the build does. Among the runs without any, plain clients had a read p99 about 0.1 ms higher, as in an earlier series at 9d65d98d (2.53 against 2.24 and 2.43). The other routes overlap.
+
+Two fixes cost other loads much more. Both were measured on a busy host, without alternation.
+
+| Load | 0.4.0 | Fixed | Cause |
+|---|---|---|---|
+| Pipelined scripts on one connection to a gateway | 17,000 to 22,000 a second | 5,100 to 6,900 | A connection has at most 32 writes in flight that return stored values |
+| Pipelined payments of one card on an intermittently full shard, in 25 s | 523,000 replies | 148,000 | For 10 s after an `OOM`, they share no commit |
