@@ -1,6 +1,6 @@
 # `EXPIRETIME` is later than the time that was set (open)
 
-The [design](../hashes.md) accepted this. A model fixer measured 1.0 to 1.1 s after 10 s on a new cluster, and a growth of 6 ms a second.
+The [design](../hashes.md) accepted this. A model measured 1.0 to 1.1 s after 10 s on a new cluster, and a growth of 6 ms a second.
 
 The reply is the wall clock plus the TTL. A TTL runs by the log's clock, which is slow on purpose and stops without a leader, so the key really expires that late.
 

@@ -1,6 +1,6 @@
 # A reply of many elements stalled a gateway
 
-A model checker of the feed saw an `EXEC` take 11 to 13 s through a gateway. One with 1,800 `HGETALL` of 500 fields, 12.7 MB in all, took 15.9 s.
+A model tester of the feed saw an `EXEC` take 11 to 13 s through a gateway. One with 1,800 `HGETALL` of 500 fields, 12.7 MB in all, took 15.9 s.
 
 The gateway and the Go client parsed an incomplete reply from its start after each read, which is quadratic.
 

@@ -1,6 +1,6 @@
 # A void can refund a balance that was set later (open)
 
-The [design](../authorization.md#where-an-amount-returns-to) accepted this, and a model fixer reproduced it in the state machine: of 39,079 rounds of `SET` and `DEBIT` on one key, two had the same generation, and the void of the first refunded the second.
+The [design](../authorization.md#where-an-amount-returns-to) accepted this, and a model reproduced it in the state machine: of 39,079 rounds of `SET` and `DEBIT` on one key, two had the same generation, and the void of the first refunded the second.
 
 A generation is 32 bits of the state hash. Each void, capture or expiry whose key has been set and charged again meets an equal one with a probability of 2^-32: once in 12 years at a million of those a day.
 

@@ -175,7 +175,6 @@ func (a *audit) createKeys(ctx context.Context) error {
 		}
 	}
 	return errors.Join(a.createConstantKeys(ctx), a.visitRecords(func(r *shardRecord) error {
-		r.hasMovedKeys = a.part == machinesPart
 		return a.createAccounts(ctx, r)
 	}))
 }

@@ -127,7 +127,7 @@ func (a *audit) restoreBackup(ctx context.Context) error {
 			return err
 		}
 		restored.span = a.backupSpan
-		record.restoredRead = restored
+		record.restoredRead, record.hasMovedKeys = restored, a.moveCount.Load() > 0
 		included := slices.DeleteFunc(slices.Clone(record.debits), func(d debit) bool {
 			return d.version > restored.observations[d.account].version
 		})
