@@ -35,7 +35,6 @@ var knownIssues = []knownIssue{
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "expire_time_drifts", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
-	{script: "old_directory_loses_shared_log", variant: "default", isRace: true},
 	{script: "keyless_check_misses_old_moves", variant: "default", isRace: true},
 	{script: "abandoned_pipeline_executes_after_outage", variant: "default", isRace: true},
 	{script: "tls_replacement_loses_refusal", variant: "default", isRace: true},

@@ -90,15 +90,15 @@ func (c *Client) UpdateLogUsers() {
 	case a == nil || a.isReported:
 	case !c.UsesOwnLog && !a.isAddingUser:
 		a.isAddingUser = true
-		c.runUserJob(func(user string) error { return addUser(a.log.Path, user) }, func() {
+		c.runUserJob(func(id storage.DirectoryID) error { return addUser(a.log.Path, formatDirectoryUser(id)) }, func() {
 			if a.hasUser = true; c.attached == a {
 				c.store.AttachService(a.relativeLog)
 			}
 		})
 	case (c.UsesOwnLog || a.hasUser) && !c.store.NamesDetachedLog():
 		a.isReported = true
-		c.runUserJob(func(user string) error {
-			removeUser(slices.DeleteFunc(listLogs(c.logDirectory), func(path string) bool { return filepath.Base(path) == filepath.Base(a.log.Path) }), user)
+		c.runUserJob(func(id storage.DirectoryID) error {
+			releaseDirectory(slices.DeleteFunc(listLogs(c.logDirectory), func(path string) bool { return filepath.Base(path) == filepath.Base(a.log.Path) }), id)
 			// A failure ends the connection, and the next one repeats the report.
 			return a.conn.SendMessage(servicelink.Message{Kind: kindOnlyLog, Payload: encodeReference(a.log)})
 		}, func() {})
@@ -107,15 +107,15 @@ func (c *Client) UpdateLogUsers() {
 
 // runUserJob runs work off the loop, after the previous job, so that no removal overtakes the addition to a later log.
 // After a failed addition the node uses its own log.
-func (c *Client) runUserJob(work func(user string) error, onSuccess func()) {
-	user, previous, done := formatDirectoryUser(c.store.GetDirectoryID()), c.lastUserJob, make(chan struct{})
+func (c *Client) runUserJob(work func(id storage.DirectoryID) error, onSuccess func()) {
+	id, previous, done := c.store.GetDirectoryID(), c.lastUserJob, make(chan struct{})
 	c.lastUserJob = done
 	go func() {
 		defer close(done)
 		if previous != nil {
 			<-previous
 		}
-		if work(user) == nil {
+		if work(id) == nil {
 			c.loop.Post(onSuccess)
 		}
 	}()
@@ -126,7 +126,7 @@ func (c *Client) ReleaseLogs() {
 	if c.lastUserJob != nil {
 		<-c.lastUserJob
 	}
-	removeUser(listLogs(c.logDirectory), formatDirectoryUser(c.store.GetDirectoryID()))
+	releaseDirectory(listLogs(c.logDirectory), c.store.GetDirectoryID())
 }
 
 func (c *Client) replaceAttachment(next *attachment) {

@@ -1,6 +1,7 @@
 package sharedlog
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -20,10 +21,12 @@ import (
 // and no writer. A failed deletion only costs space, and the creation of the next log repeats it.
 //
 // The service adds a user for each node. A node adds one for its data directory, which another directory of that node does not remove.
+// A node of 0.4.0 adds none, so each directory with records in the log must also have left a release marker there.
 const (
 	userPrefix = "node-"
 	// directoryUserPrefix extends userPrefix, so that a service of 0.4.0 keeps the log too.
 	directoryUserPrefix = userPrefix + "directory-"
+	releasePrefix       = "released-directory-"
 )
 
 func formatNodeUser(node raft.NodeID) string { return fmt.Sprint(userPrefix, node) }
@@ -45,6 +48,26 @@ func removeUser(logPaths []string, user string) {
 	}
 }
 
+// releaseDirectory records that the data directory id names none of the logs.
+func releaseDirectory(logPaths []string, id storage.DirectoryID) {
+	for _, path := range logPaths {
+		markerPath := filepath.Join(path, releasePrefix+id.String())
+		// The rename needs no free inode.
+		if os.Rename(filepath.Join(path, formatDirectoryUser(id)), markerPath) == nil || createMarker(markerPath) == nil {
+			removeUnusedLog(path)
+		}
+	}
+}
+
+// createMarker fails if path exists.
+func createMarker(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // ForgetNode removes the user of node, which has been removed from its shard, from the logs in directory.
 func ForgetNode(directory string, node raft.NodeID) {
 	removeUser(listLogs(directory), formatNodeUser(node))
@@ -55,9 +78,8 @@ func ForgetNode(directory string, node raft.NodeID) {
 func removeUnusedLogs(logPaths []string, logger *slog.Logger) {
 	for _, path := range logPaths {
 		users, _ := fs.Glob(os.DirFS(path), userPrefix+"*") // The pattern is valid.
-		if len(users) == 0 {
-			removeUnusedLog(path)
-		} else if !slices.ContainsFunc(users, func(user string) bool { return !strings.HasPrefix(user, directoryUserPrefix) }) {
+		hasNodeUser := slices.ContainsFunc(users, func(user string) bool { return !strings.HasPrefix(user, directoryUserPrefix) })
+		if !hasNodeUser && (len(users) > 0 || removeUnusedLog(path)) {
 			logger.Warn("keeping the shared log of a data directory that was replaced after a crash: delete it once that directory is not needed", "path", path)
 		}
 	}
@@ -73,21 +95,29 @@ func listLogs(directory string) (paths []string) {
 	return paths
 }
 
-func removeUnusedLog(path string) {
+// removeUnusedLog reports whether it has kept the log only for the records of a directory without a release marker.
+func removeUnusedLog(path string) (hasUnreleasedRecords bool) {
 	directory, err := os.Open(path)
 	if err != nil {
-		return
+		return false
 	}
 	defer directory.Close()
 	if unix.Flock(int(directory.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil {
-		return
+		return false
 	}
 	names, err := directory.Readdirnames(-1)
 	if err != nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, userPrefix) }) {
-		return
+		return false
+	}
+	// No node can replay a log whose creation or deletion was interrupted.
+	ids, err := storage.ListSharedLogDirectories(vfs.OS, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) ||
+		slices.ContainsFunc(ids, func(id storage.DirectoryID) bool { return !slices.Contains(names, releasePrefix+id.String()) }) {
+		return true
 	}
 	_ = os.RemoveAll(path)
 	if bootRecordPath, err := vfs.GetVolatilePath(filepath.Base(path)); err == nil {
 		_ = os.Remove(bootRecordPath)
 	}
+	return false
 }

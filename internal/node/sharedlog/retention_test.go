@@ -2,6 +2,7 @@ package sharedlog
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 func TestNewLogKeepsEveryLogOfAReplacedDirectory(t *testing.T) {
@@ -42,4 +45,39 @@ func TestNewLogKeepsEveryLogOfAReplacedDirectory(t *testing.T) {
 	}
 	require.NotContains(t, output.String(), usedPath)
 	require.NotContains(t, output.String(), unusedPath)
+}
+
+// A node of 0.4.0 adds no user for its directory.
+func TestLogIsKeptUntilEachDirectoryWithRecordsHasReleasedIt(t *testing.T) {
+	writerIDs, emptyID := []storage.DirectoryID{{1}, {2}}, storage.DirectoryID{3}
+	for name, removeNodeUser := range map[string]func(directory string){
+		"start on an empty directory": func(directory string) {
+			releaseDirectory(listLogs(directory), emptyID)
+			removeUser(listLogs(directory), formatNodeUser(1))
+		},
+		"removal of the node": func(directory string) { ForgetNode(directory, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			log, err := storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: directory, ID: rand.Uint64() | 1, FileSize: 256 << 10})
+			require.NoError(t, err)
+			path := log.GetReference().Path
+			require.NoError(t, addUser(path, formatNodeUser(1)))
+			for _, id := range writerIDs {
+				require.NoError(t, log.AddRecord(&grant.Terms{ID: 1, DirectoryID: string(id[:]), OpeningBatch: 1}, grant.Checkpoint{}, 1, []byte("record")))
+			}
+			require.NoError(t, log.WriteBatch())
+			require.NoError(t, log.Close())
+
+			removeNodeUser(directory)
+			for _, id := range writerIDs {
+				var output strings.Builder
+				removeUnusedLogs(listLogs(directory), slog.New(slog.NewTextHandler(&output, nil)))
+				require.DirExists(t, path, "before the release by directory %v", id)
+				require.Contains(t, output.String(), path)
+				releaseDirectory(listLogs(directory), id)
+			}
+			require.NoDirExists(t, path)
+		})
+	}
 }

@@ -5,7 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"path"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -25,6 +29,26 @@ type sharedReader struct {
 	sectors     sectorReader
 	// bootRecord is nil if it cannot be mapped.
 	bootRecord sharedBootRecord
+	// seenDirectoryIDs, unless nil, collects the directories of all items.
+	seenDirectoryIDs map[string]bool
+}
+
+// ListSharedLogDirectories returns the data directories that would find records in the shared log at logPath.
+func ListSharedLogDirectories(fileSystem vfs.FS, logPath string) ([]DirectoryID, error) {
+	logID, err := strconv.ParseUint(strings.TrimPrefix(path.Base(logPath), SharedLogPrefix), 16, 64)
+	if err != nil {
+		return nil, fmt.Errorf("the name of shared log %s has no ID: %w", logPath, err)
+	}
+	reader := sharedReader{reference: SharedLogReference{ID: logID}, seenDirectoryIDs: map[string]bool{}}
+	defer reader.closeLog()
+	if err = reader.openLog(fileSystem, logPath); err == nil {
+		_, err = reader.readItems()
+	}
+	ids := make([]DirectoryID, len(reader.seenDirectoryIDs))
+	for index, id := range slices.Sorted(maps.Keys(reader.seenDirectoryIDs)) {
+		copy(ids[index][:], id)
+	}
+	return ids, err
 }
 
 // sharedScan describes the consecutive complete batches with which a cycle starts.
@@ -205,7 +229,11 @@ func (r *sharedReader) scanCycle(cycle, lastBatch uint64) (scan sharedScan, err 
 func (r *sharedReader) appendItems(items []sharedItem, payload []byte) ([]sharedItem, error) {
 	fields := wire.NewReader(payload)
 	for fields.Len() > 0 {
-		if item := readSharedItem(&fields); fields.Err() == nil && item.directoryID == r.directoryID {
+		item := readSharedItem(&fields)
+		if fields.Err() == nil && r.seenDirectoryIDs != nil {
+			r.seenDirectoryIDs[item.directoryID] = true
+		}
+		if fields.Err() == nil && item.directoryID == r.directoryID {
 			item.record = bytes.Clone(item.record)
 			items = append(items, item)
 		}
