@@ -86,6 +86,7 @@ func waitForGatewayCheck(t *testing.T, cluster *topology.Cluster, name string, e
 }
 
 func TestGatewayServesThroughRestartsAndAReload(t *testing.T) {
+	testcluster.UseMemoryFileSystem(t)
 	clusterFile, machines := startMachines(t, 1, false)
 	cluster := loadCluster(t, clusterFile)
 	processID := waitForGateway(t, cluster, "m2", 0)
@@ -109,6 +110,7 @@ func TestGatewayServesThroughRestartsAndAReload(t *testing.T) {
 }
 
 func TestRestartTurnsGatewaysOffAndOn(t *testing.T) {
+	testcluster.UseMemoryFileSystem(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	without := *cluster.Topology
 	without.GatewayPort = 0
@@ -148,6 +150,7 @@ func TestFaultsOfAMachineIncludeItsGateway(t *testing.T) {
 }
 
 func TestJoinedMachineRunsAGateway(t *testing.T) {
+	testcluster.UseMemoryFileSystem(t)
 	firstFile, _ := startMachines(t, 1, false)
 	operatorFile := filepath.Join(filepath.Dir(firstFile), "operator.toml")
 	require.NoError(t, os.WriteFile(operatorFile, loadCluster(t, firstFile).Format(), 0o600))
