@@ -83,3 +83,66 @@ func TestEveryCommandHasTheReplyOfANode(t *testing.T) {
 		require.Equal(t, expected, second.runParitySamples(fmt.Sprint("c", version)))
 	}
 }
+
+// startParitySamples sends each sample on a connection of its own, directly after beforeSamples. The server has read
+// them when it returns. readReplies also returns a later read of the sample's keys.
+func startParitySamples(t *testing.T, address string, version int, prefix string, beforeSamples func()) (readReplies func() []string) {
+	var connections []*connection
+	expandKeys := func(index int, text string) string {
+		return strings.ReplaceAll(text, "@", fmt.Sprintf("{%d%s}", index, prefix))
+	}
+	for index := range listParitySamples() {
+		connections = append(connections, dialServer(t, address))
+		connections[index].runScript(expandKeys(index, fmt.Sprintf("Hello %d => [server...\nSET @s 10 => OK\nHSET @h f 1 => 1", version)))
+	}
+	beforeSamples()
+	for index, sample := range listParitySamples() {
+		_, err := io.WriteString(connections[index], expandKeys(index, "PING\r\n"+sample+"\r\nMGET @s @n\r\nQUIT\r\n"))
+		require.NoError(t, err)
+		_, err = io.ReadFull(connections[index], make([]byte, len("+PONG\r\n")))
+		require.NoError(t, err)
+	}
+	return func() (replies []string) {
+		for _, c := range connections {
+			output, err := io.ReadAll(c)
+			require.NoError(t, err)
+			replies = append(replies, strings.ReplaceAll(string(output), prefix+"}", "}"))
+		}
+		return replies
+	}
+}
+
+// The samples are in flight at a paused leader when it dies. Only a write without a request ID may then be uncertain.
+func TestEveryCommandHasTheReplyOfANodeAcrossAKillOfTheLeader(t *testing.T) {
+	testcluster.UseMemoryFileSystem(t)
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 5, Profile: topology.ProfileDefault, Arguments: []string{"--rebalance-delay", "1h"}})
+	ctx, address := testcluster.NewContext(t), startGateway(t, cluster).address
+	stock := redis.NewClient(&redis.Options{Addr: address})
+	defer stock.Close()
+	commands, err := stock.Command(ctx).Result()
+	require.NoError(t, err)
+	isPlainWrite := func(sample string) bool {
+		name := strings.ToLower(strings.Fields(sample)[0])
+		hasRequestID := slices.Contains([]string{"debit", "credit", "authorize", "capture", "void", "setlimit", "fcall"}, name)
+		return !hasRequestID && (slices.Contains(commands[name].Flags, "write") || name == "eval" || name == "evalsha")
+	}
+	testcluster.WaitForValue(t, "OK", func() string { return dialServer(t, address).executeCommand("WATCH a") })
+	for version := 2; version <= 3; version++ {
+		leader := []topology.Node{cluster.WaitForLeader(0)}
+		expected := startParitySamples(t, leader[0].GetClientAddress(), version, fmt.Sprint("a", version), func() {})()
+		readReplies := startParitySamples(t, address, version, fmt.Sprint("b", version), func() { require.NoError(t, cluster.Faults.PauseNodes(leader)) })
+		require.NoError(t, cluster.Faults.KillNodes(ctx, leader))
+		for index, actual := range readReplies() {
+			if sample := listParitySamples()[index]; !isPlainWrite(sample) || !strings.HasPrefix(actual, "-UNCERTAIN ") {
+				require.Equal(t, expected[index], actual, "%s in RESP%d", sample, version)
+			}
+		}
+
+		// Now every sample reaches the next leader, alone and in a transaction.
+		direct, forwarded := dialServer(t, cluster.WaitForLeader(0).GetClientAddress()), dialServer(t, address)
+		for _, c := range []*connection{direct, forwarded} {
+			c.runScript(fmt.Sprintf("Hello %d => [server...", version))
+		}
+		require.Equal(t, direct.runParitySamples(fmt.Sprint("c", version)), forwarded.runParitySamples(fmt.Sprint("d", version)))
+	}
+}
