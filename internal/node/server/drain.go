@@ -83,6 +83,9 @@ func (c *connection) leaveServer() {
 		encodedState = wire.AppendBytes([]byte{outputTag}, output)
 	}
 	relay, sessionState := c.describeRelay(), c.exportSession()
+	if sessionState.RefusedSlots != "" || sessionState.InputAge > 0 { // The successor applies them to the input that it can measure.
+		c.socket.KeepEncryptedInput()
+	}
 	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.
 		if c.streamRead != nil {
 			keptInput = append(c.streamRead.encodeRequest(), keptInput...)

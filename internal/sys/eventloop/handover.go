@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,24 @@ func (c *Conn) CanDetach() bool { return c.state == stateOpen && (c.tls == nil |
 
 // GetUnsentOutput returns the part of Output that the socket has not accepted yet.
 func (c *Conn) GetUnsentOutput() []byte { return c.Output[c.sentSize:] }
+
+// KeepEncryptedInput adds the unread input of a TLS connection to the keptInput of DetachSocket, which must follow.
+// MeasureWaitingInput of the successor then includes it, as it does without TLS. The relay reports any error of the session.
+func (c *Conn) KeepEncryptedInput() {
+	unreadSize, _ := unix.IoctlGetInt(c.fd, unix.SIOCINQ) // It fails only for a listener.
+	if !c.hasTLSSession() || unreadSize == 0 {
+		return
+	}
+	t, ciphertext := c.tls, make([]byte, unreadSize)
+	size, errno := receiveBytes(c.fd, ciphertext)
+	if errno != 0 {
+		return
+	}
+	t.input, c.receivedSize = append(t.input, ciphertext[:size]...), c.receivedSize+int64(size)
+	plaintext := make([]byte, len(t.input)+maxRecordSize)
+	size, _ = t.decryptRecords(plaintext)
+	t.input, c.keptInput = slices.Clone(t.input), append(c.keptInput, plaintext[:size]...)
+}
 
 // DetachSocket closes the Conn but not its socket, and returns the arguments of AdoptConn. The caller owns fd.
 // It requires CanDetach. The successor must send GetUnsentOutput first.

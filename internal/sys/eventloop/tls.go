@@ -119,13 +119,8 @@ func (c *Conn) decryptInput(ciphertext []byte) {
 	if size := len(ciphertext) + maxRecordSize; len(c.loop.plaintextBuffer) < size {
 		c.loop.plaintextBuffer = make([]byte, 2*size)
 	}
-	plaintext, plaintextSize := c.loop.plaintextBuffer, 0
-	var err error
-	for err == nil && t.hasInput() {
-		var size int
-		size, err = t.session.Read(plaintext[plaintextSize:])
-		plaintextSize += size
-	}
+	plaintext := c.loop.plaintextBuffer
+	plaintextSize, err := t.decryptRecords(plaintext)
 	if t.input = append([]byte(nil), t.input...); len(t.output) > 0 {
 		c.MarkDirty()
 	}
@@ -141,6 +136,16 @@ func (c *Conn) decryptInput(ciphertext []byte) {
 	default:
 		c.closeWithCause(fmt.Errorf("%w: %w", ErrTLS, err))
 	}
+}
+
+// decryptRecords consumes the complete records of input. plaintext must exceed input by maxRecordSize.
+func (t *tlsLayer) decryptRecords(plaintext []byte) (plaintextSize int, err error) {
+	for err == nil && t.hasInput() {
+		var size int
+		size, err = t.session.Read(plaintext[plaintextSize:])
+		plaintextSize += size
+	}
+	return plaintextSize, err
 }
 
 // sendEncrypted sends until Output is empty, the socket is full or maxSize bytes of Output are sent.
