@@ -153,3 +153,12 @@ func scanKeys(t *testing.T, connections ...*connection) map[string]bool {
 	}
 	return actual
 }
+
+func TestEvalshaNearTheRequestLimitExecutesAsOnANode(t *testing.T) {
+	t.Parallel()
+	c := dialServer(t, startGateway(t, testcluster.Start(t, testcluster.Options{ReplicaCount: 1})).address)
+	digest, value := c.executeCommand("SCRIPT LOAD return(#ARGV)--"+strings.Repeat("x", 60_000)), strings.Repeat("v", 550_000)
+	for _, name := range []string{"EVALSHA", "EVALSHA_RO"} {
+		c.runScript(fmt.Sprintf("%s %s 1 card %s %[3]s => 2", name, digest, value))
+	}
+}

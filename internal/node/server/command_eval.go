@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -61,9 +62,14 @@ func (c *connection) queueScript(command *command, arguments [][]byte) error {
 		return err
 	}
 	if c.node == nil {
+		request, name, digest := c.server.request, arguments[0], arguments[1]
 		if err := expandScript(command, arguments, nil); err != nil {
 			return err
 		}
+		if err := c.queueProgram(&request, c.newProgram()); !errors.Is(err, resp.ErrLimit) {
+			return err
+		}
+		arguments[0], arguments[1] = name, digest // The request has no space for the source, which the shard may know.
 	}
 	return c.queueProgram(&c.server.request, c.newProgram())
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,5 +105,26 @@ func TestFollowerRefusesToLoadInvalidSource(t *testing.T) {
 		client.sendBytes(resp.AppendCommand(nil, "SCRIPT", "LOAD", source))
 		require.Regexp(t, expected, client.readReply())
 		require.Equal(t, source == "return 5", scriptCache.HasSource([]byte(source)))
+	}
+}
+
+func TestNodeReturnsTheScriptBacklogOfAGateway(t *testing.T) {
+	const script, requestTimeout = "EVAL string.rep('x',1e5);return(1) 1 {b}%d", time.Hour
+	for library, expected := range map[string][]string{PipeliningGatewayName: {":1", "-TRYAGAIN the script has waited...", "-TRYAGAIN ..."}, "unknown": {":1", ":1", ":1"}} {
+		h := startCommittingHarness(t, withRequestTimeout(requestTimeout))
+		client := h.connectClient()
+		client.runScript("CLIENT SETINFO LIB-NAME " + library + " => +OK")
+		h.callOnLoop(func() {
+			scriptCache.RemoveAll()
+			runInBackground := h.server.sessions.RunInBackground
+			h.server.sessions.RunInBackground = func(job, complete func()) {
+				runInBackground(job, func() {
+					h.advanceTime(requestTimeout)
+					complete()
+				})
+			}
+		})
+		client.sendCommands(fmt.Sprintf(script, 1), fmt.Sprintf(script, 2), fmt.Sprintf(script, 3))
+		client.expectReplies(expected...)
 	}
 }

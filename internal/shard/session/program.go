@@ -75,6 +75,8 @@ type programRun struct {
 	overtakenCount int
 	// countedSize is the part of Request.retainedSize that the last run has left.
 	countedSize int
+	// hasBegun is true once beginProgram has accepted it.
+	hasBegun bool
 	// These belong to requestWorker.
 	isInWorkerQueue, isReadyForWorker bool
 	// While isInBackground, another goroutine owns the fields below it.

@@ -105,6 +105,8 @@ type Session struct {
 	backpressure                   backpressure
 	// isBlocked is true while programSchedule.blocked holds the session.
 	isBlocked bool
+	// hasBegunProgram is true once beginProgram has accepted one.
+	hasBegunProgram bool
 
 	readWaits       []readWait
 	confirmed       confirmedReads

@@ -64,7 +64,7 @@ func (s *Session) runHeadWrite() bool {
 		s.failHead("ERR " + err.Error())
 	case errors.Is(err, errTransactionCost):
 		s.failHead("EXECABORT " + err.Error())
-	case errors.Is(err, errOvertaken):
+	case errors.Is(err, errOvertaken), errors.Is(err, errProgramBacklog):
 		s.refuseHead("TRYAGAIN " + err.Error())
 	case errors.Is(err, errHeldTooLong):
 		s.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, g.RequestTimeout))
@@ -88,6 +88,9 @@ func (s *Session) proposeNextWrite() error {
 	g, r := s.group, s.nextWrite
 	if !g.mayWriteSlot(r) {
 		return errSlotUnavailable
+	}
+	if r.program != nil && !s.beginProgram(r) {
+		return errProgramBacklog
 	}
 	if s.isBehindReservation() {
 		return s.blockNextWrite()
