@@ -29,6 +29,14 @@ type libraryCall struct {
 // callFunc returns the replies, or the text of an error as the only one.
 type callFunc func(ctx context.Context, call libraryCall) []any
 
+// requireLibrary skips t if the command probe fails, or fails t if CI=true.
+func requireLibrary(t *testing.T, probe []string) {
+	if output, err := exec.Command(probe[0], probe[1:]...).CombinedOutput(); err != nil {
+		require.NotEqual(t, "true", os.Getenv("CI"), "%q: %v\n%s", probe, err, output)
+		t.Skipf("%q: %v", probe, err)
+	}
+}
+
 // connectLibraries returns a plain client of each library, with its default options. A library that is not installed
 // is a skipped subtest, or a failed one if CI=true.
 func connectLibraries(t *testing.T, selectAddress func() string) map[string]callFunc {
@@ -49,10 +57,7 @@ func connectLibraries(t *testing.T, selectAddress func() string) map[string]call
 		"phpredis":         {[]string{"php", "--ri", "redis"}, []string{"php", "testdata/driver.php"}},
 	} {
 		t.Run(name+" is installed", func(subtest *testing.T) {
-			if output, err := exec.Command(driver.probe[0], driver.probe[1:]...).CombinedOutput(); err != nil {
-				require.NotEqual(subtest, "true", os.Getenv("CI"), "%q: %v\n%s", driver.probe, err, output)
-				subtest.Skipf("%q: %v", driver.probe, err)
-			}
+			requireLibrary(subtest, driver.probe)
 			_, port, _ := net.SplitHostPort(selectAddress())
 			libraries[name] = startDriver(t, append(driver.command, port))
 		})

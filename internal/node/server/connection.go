@@ -50,6 +50,8 @@ type connection struct {
 	isEvicted bool
 	// libraryEvidence is the strength of the evidence for the present library.
 	libraryEvidence libraryEvidence
+	// hasSentNameAlone is true if nothing followed the last CLIENT SETINFO LIB-NAME in the input.
+	hasSentNameAlone bool
 	// followingInput is the input behind the request that is being dispatched.
 	followingInput []byte
 	lookahead      lookahead
@@ -64,7 +66,7 @@ type connection struct {
 	wasMultiAlone, mayNameLostScript bool
 	// splitsPipelines is explained at detectSplitPipeline.
 	splitsPipelines bool
-	// withholdsQueuedReply is precedesWatchedExec until that EXEC is dispatched, within the same parseRequest.
+	// withholdsQueuedReply is precedesPipelinedExec until that EXEC is dispatched, within the same parseRequest.
 	withholdsQueuedReply bool
 
 	// streamRead is the unanswered XREAD, or nil.

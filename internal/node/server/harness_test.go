@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -296,10 +297,14 @@ func (c *testClient) sendInBackground(commands ...string) {
 	go func() { _, _ = c.socket.Write(encodeCommands(commands...)) }()
 }
 
-// readReply returns the next reply as text, or "EOF".
+// readReply returns the next reply as text, "unparsable" for unparsableExecReply, or "EOF".
 func (c *testClient) readReply() string {
 	c.t.Helper()
 	for {
+		if rest, found := bytes.CutPrefix(c.input, []byte(unparsableExecReply)); found {
+			c.input = rest
+			return "unparsable"
+		}
 		reply, size, err := resp.ParseReply(c.input)
 		require.NoError(c.t, err)
 		if size > 0 {

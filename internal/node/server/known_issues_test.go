@@ -12,14 +12,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
-	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
 // These tests assert that a bug of docs/known-issues.md still shows. Remove each with its row.
 
 // Inside pipeline(), phpredis discards the error of EXEC. It would report an error in place of QUEUED, or a close.
 func TestKnownIssuePipelineOfPhpredisGetsUncertainOnlyForExec(t *testing.T) {
-	t.Run("without WATCH", func(t *testing.T) {
+	t.Run("a command follows, without WATCH", func(t *testing.T) {
 		h := startHarness(t).trackChanges()
 		client := h.connectClient()
 		client.sendCommands("MULTI", "INCR b", "EXEC", "PING")
@@ -38,20 +37,6 @@ func TestKnownIssuePipelineOfPhpredisGetsUncertainOnlyForExec(t *testing.T) {
 		h.callOnLoop(func() { h.replica.completeWrites(1, replica.ErrUncertain) })
 		client.expectReplies("-UNCERTAIN ...", "+PONG")
 	})
-}
-
-// redis-py resends the transaction after a close. It sends each request apart if its commands have just over 6,000 bytes.
-func TestKnownIssueUncertainExecClosesARenamedRedisPy(t *testing.T) {
-	h := startHarness(t).trackChanges()
-	client, handler := h.connectWithHandler()
-	client.runScript("CLIENT SETINFO LIB-NAME payments => +OK\nCLIENT SETINFO LIB-VER 7.4.0 => +OK")
-	h.callOnLoop(func() { handler.node.SetLibrary(session.Library{}) }) // A gateway accepts a separate MULTI of every library.
-	client.runScript("MULTI => +OK")
-	client.runScript("INCR b => +QUEUED")
-	client.sendCommands("EXEC")
-	h.waitForProposals(1)
-	h.callOnLoop(func() { h.replica.completeWrites(1, replica.ErrUncertain) })
-	client.expectReplies("EOF")
 }
 
 func TestKnownIssueWriteThatWaitsInANodeExecutesAfterALossOfAccess(t *testing.T) {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"strconv"
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
@@ -50,13 +52,28 @@ func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, er
 	switch library, isKnown := libraries[strings.ToLower(name)]; {
 	case !isKeyword(arguments[2], "lib-name"):
 		otherLibrary.SharesConnectionAtRetry = true
+		if c.libraryEvidence == evidenceOtherName && c.mayBeRenamedRedisPy(arguments) {
+			c.setLibrary(otherLibrary, evidenceOtherName)
+		}
 		c.setLibrary(otherLibrary, evidenceVersion)
 	case isKnown:
 		c.setLibrary(library, evidenceKnownName)
 	default:
+		c.hasSentNameAlone = len(c.followingInput) == 0
 		c.setLibrary(otherLibrary, evidenceOtherName)
 	}
 	return answerOK(c, output, arguments)
+}
+
+// minRedisPyVersion is the first major version of redis-py that sends CLIENT SETINFO.
+const minRedisPyVersion = 5
+
+// mayBeRenamedRedisPy takes a CLIENT SETINFO LIB-VER that follows an unknown name. The threaded client of redis-py always
+// awaits the reply to its name, so no timing can hide it. Most other libraries send their handshake as a pipeline.
+func (c *connection) mayBeRenamedRedisPy(arguments [][]byte) bool {
+	majorText, _, _ := bytes.Cut(arguments[3], []byte("."))
+	majorVersion, err := strconv.Atoi(string(majorText))
+	return c.hasSentNameAlone && len(c.followingInput) == 0 && string(arguments[2]) == "LIB-VER" && err == nil && majorVersion >= minRedisPyVersion
 }
 
 // libraryNamesByHello is indexed by the spelling of HELLO. A program can omit the name of these libraries, but not that command.

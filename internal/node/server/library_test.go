@@ -199,6 +199,17 @@ func TestRedisPyIsRecognizedWithoutItsLibraryName(t *testing.T) {
 	}
 }
 
+func TestRenamedRedisPyIsRecognizedByItsSequentialHandshake(t *testing.T) {
+	for version, expected := range map[string]string{"LIB-VER 7.4.0": "-UNCERTAIN ...", "LIB-VER 2.3.0": "-TRYAGAIN ...", "lib-ver 6.5.0": "-TRYAGAIN ..."} {
+		h := startHarness(t)
+		h.callOnLoop(func() { h.replica.proposeErrors = []error{replica.ErrOverloaded} })
+		client := h.connectClient()
+		client.runScript("CLIENT SETINFO LIB-NAME payments => +OK")
+		client.runScript("CLIENT SETINFO " + version + " => +OK")
+		client.runScript("INCR b => " + expected)
+	}
+}
+
 func TestJedisAndStackExchangeWriteAgainAfterTheLeadershipReturns(t *testing.T) {
 	for _, library := range []string{"jedis", "SE.Redis"} {
 		h := startCommittingHarness(t)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ func TestUncertainExecClosesOnlyAClientThatAwaitsEachReply(t *testing.T) {
 		expected []string
 	}{
 		{[]string{"MULTI => +OK", "INCR b => +QUEUED"}, "EXEC", replica.ErrUncertain, []string{"EOF"}},
+		{[]string{"MULTI => +OK", "SET b " + strings.Repeat("v", maxUnsplitSize) + " => +QUEUED"}, "EXEC", replica.ErrUncertain, []string{"unparsable", "EOF"}},
 		{[]string{"MULTI => +OK", "INCR b => +QUEUED"}, "EXEC", nil, []string{"*[:1]", "+PONG"}},
 		{[]string{"MULTI => +OK\nINCR b => +QUEUED"}, "EXEC", replica.ErrUncertain, []string{"-UNCERTAIN ...", "+PONG"}},
 		{[]string{"multi => +OK", "incr b => +QUEUED"}, "exec", replica.ErrUncertain, []string{"-UNCERTAIN ...", "+PONG"}},
@@ -116,6 +118,32 @@ func TestUncertainExecInAPipelineAlsoFailsItsLastCommandAfterWatch(t *testing.T)
 		h.waitForProposals(1)
 		h.callOnLoop(func() { h.replica.completeWrites(1, test.outcome) })
 		client.expectReplies(append([]string{"+OK", "+QUEUED"}, test.expected...)...)
+	}
+}
+
+func TestUncertainExecWithoutWatchFailsItsLastCommandUnlessARequestFollows(t *testing.T) {
+	for _, test := range []struct {
+		setup        string
+		hasSuccessor bool
+		outcome      error
+		expected     []string
+	}{
+		{"PING => +PONG", false, replica.ErrUncertain, []string{"-UNCERTAIN ...", "-UNCERTAIN ...", "EOF"}},
+		{"PING => +PONG", false, nil, []string{"+QUEUED", "*[:1]"}},
+		{"PING => +PONG", true, replica.ErrUncertain, []string{"+QUEUED", "-UNCERTAIN ...", "-UNCERTAIN ..."}},
+		{"CLIENT SETINFO LIB-NAME payments => +OK", false, replica.ErrUncertain, []string{"+QUEUED", "-UNCERTAIN ..."}},
+	} {
+		h, proposalCount := startHarness(t), 1
+		client := h.connectClient()
+		client.runScript(test.setup)
+		client.sendCommands("MULTI", "INCR b", "EXEC")
+		if h.waitForProposals(1); test.hasSuccessor {
+			proposalCount++
+			client.sendCommands("INCR b")
+			h.waitForProposals(proposalCount)
+		}
+		h.callOnLoop(func() { h.replica.completeWrites(proposalCount, test.outcome) })
+		client.expectReplies(append([]string{"+OK"}, test.expected...)...)
 	}
 }
 
