@@ -8,6 +8,16 @@
 
 **Tests.** `TestUncertainExecDoesNotCloseRedisPyAfterASeparateMulti`, `TestOnlyASplitPipelineExemptsLaterTransactionsFromTheClose`, `TestAdoptedConnectionKeepsItsLibraryEvidence`.
 
-**Open.** A redis-py with another name, with neither name nor version, or adopted from a gateway of 0.4.0 can still get the close if every command arrives alone before its connection has given that evidence. That needs commands of just over 6,000 bytes or, by its source, hiredis and larger ones.
-With such commands and no name, 6 of 9 runs showed a double charge before the evidence lasted for the connection, and none of 9 after.
-No reply that was tried suits all clients: phpredis 6 discards a single error, and its `RedisCluster` returns an array of errors, or a malformed one, as `[false]`.
+## Without that evidence
+
+A redis-py with another name or none still got the close if every request arrived alone. With commands of just over 6,000 bytes and no name, 6 of 9 runs showed a double charge.
+
+**Fix.** redis-py sends `MULTI` alone only before more than 6,000 bytes, so a smaller transaction keeps the close. A larger one gets a malformed array header with the text `UNCERTAIN`, and the close a second later.
+redis-py raises `ValueError`, or `InvalidResponse` with hiredis, and resends after neither. phpredis accepts the header, and raises an exception at the close.
+
+**Why not for every client.** By the source of phpredis 5.3.7 to 6.4.0, `exec()` raises an exception only if the reply is missing or begins with `*`. No well-formed reply of that kind is an error for the others: ioredis resolves an array of errors, and `RedisCluster` of phpredis returns it as an abort.
+The malformed one would take the error `UNCERTAIN` from the programs that handle it.
+
+**Test.** `TestNoLibraryRepeatsAnUncertainTransactionOrReportsItAsAborted` runs both libraries. It passed with phpredis 5.3.7, 6.1.0 and 6.4.0.
+
+**Cost.** In this case redis-py raises no `ResponseError`. `RedisCluster` of phpredis 5 waits for its read timeout if its process stalls for that second.

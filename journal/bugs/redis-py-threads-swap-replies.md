@@ -26,5 +26,10 @@ The asyncio client was expected to repeat the writes of other tasks at `CLUSTERD
 [Valkey lacks this bug](../cluster-clients-on-valkey.md), because it answers no `TRYAGAIN` in a failover. With `lib_name=""`, the library still sends its version, so a version without a name now selects the same rule.
 `TestRedisPyIsRecognizedWithoutItsLibraryName` fails without that. On processes, the first failover gave a wrong reply before, and none of three afterwards.
 
-**Open** for another name, and for neither name nor version: the expected failure `unnamed_redis_py_swaps_replies`. The only rule that would cover those is `UNCERTAIN` for every unknown client.
+## Under another name
+
+The threaded client awaits the reply to `LIB-NAME` before it sends `LIB-VER`, in upper case and with a major version of at least 5. That handshake now selects the rule for any unknown name.
+`TestRenamedRedisPyIsRecognizedByItsSequentialHandshake` shows it. On processes, three failovers gave no wrong reply. Another library with such a handshake gets `UNCERTAIN` in place of `TRYAGAIN` too.
+
+**Open** for neither name nor version: the expected failure `unnamed_redis_py_swaps_replies`. The only rule that would cover it is `UNCERTAIN` for every unknown client.
 It was not built, because their programs rely on `TRYAGAIN` to resend writes without a request ID.

@@ -12,5 +12,7 @@ Their connections therefore resume writes once the refused pipeline has ended, a
 **Tests.** `TestOtherLibrariesAreNotTreatedAsRueidis` and `TestWritesResumeOnAPooledConnectionAfterTheRefusedPipeline`. On real processes, none of 23,889 calls failed in three scenarios, and no pooled connection was closed.
 
 **Cost.** If a small pipeline of these libraries stalls exactly between two commands while the leadership returns, its first part fails and its second executes. The caller sees the errors.
+No rule of a node can prevent only that: the same bytes at the same times are also two separate calls on a pooled connection, and a retransmitted segment acknowledges the refusal as a new one would.
+Refusing the second part therefore refuses those calls, which is the bug above.
 
 **Other rules.** Each use of a library rule was disabled in turn. No test needed the one that spared go-redis a close during a pipeline of reads that had been arriving for 3 s, so it was removed.

@@ -1,6 +1,6 @@
-"""A gateway must execute an EVALSHA that is within the request limit.
+"""A gateway must execute an EVALSHA in a transaction that is within the size limit.
 
-Trigger: the request and the source of its script together exceed that limit. Control: the source is short.
+Trigger: the transaction and the source of its script together exceed that limit. Control: the source is short.
 """
 
 import subprocess
@@ -8,6 +8,7 @@ import subprocess
 from harness import (
     HOST,
     Cluster,
+    Connection,
     SetupError,
     Trial,
     ViolationError,
@@ -27,11 +28,12 @@ def run_scenario(trial: Trial) -> str:
     if not wait_until(lambda: execute_at_address(address, "SET", "card", "0") == "OK"):
         raise SetupError("the gateway does not serve")
     digest = execute_at_address(address, "SCRIPT", "LOAD", "return 1 --" + "x" * (0 if trial.is_control else 60_000), timeout_s=30)
-    command = "EVALSHA", str(digest), "1", "card", "v" * 550_000, "v" * 550_000
-    cluster.require_reply(1, *command)
-    if (reply := execute_at_address(address, *command, timeout_s=30)) != 1:
-        raise ViolationError(f"the gateway returned {reply!r}, expected 1")
-    return "the gateway returned 1"
+    command = "EVALSHA", str(digest), "1", "card", "v" * 530_000, "v" * 530_000
+    for port, error_type in ((cluster.get_port(1), SetupError), (address[1], ViolationError)):
+        with Connection(port, 30) as connection:
+            if (replies := connection.execute_pipeline([["MULTI"], command, ["EXEC"]]))[-1] != [1]:
+                raise error_type(f"port {port} returned {replies!r}, expected [1] for EXEC")
+    return "the gateway returned [1]"
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
-"""A thread that shares a RedisCluster of redis-py under another library name must get its own reply during a failover.
+"""A thread that shares a RedisCluster of redis-py without a library name or version must get its own reply during a failover.
 
 The proxies reset a part of the new connections. Control: the client keeps its name.
-The variant unnamed sends no name, and passes.
+The variants renamed and unnamed send the version, and pass.
 """
 
 from __future__ import annotations
@@ -21,8 +21,9 @@ import os, sys, threading, time
 from redis.cluster import ClusterNode, RedisCluster
 
 THREAD_COUNT, LOAD_DURATION_S = 32, 14
-library_name, *ports = sys.argv[1:]
-client = RedisCluster(startup_nodes=[ClusterNode("127.0.0.1", int(port)) for port in ports], socket_timeout=3, lib_name=library_name)
+library_name, library_version, *ports = sys.argv[1:]
+nodes = [ClusterNode("127.0.0.1", int(port)) for port in ports]
+client = RedisCluster(startup_nodes=nodes, socket_timeout=3, client_name="payments", lib_name=library_name, lib_version=library_version)
 
 def use_key(key, is_writer):
     client.set(key, key)
@@ -48,15 +49,15 @@ os._exit(0)
 def reset_handshakes(data: bytes, is_request: bool) -> bytes:
     if not is_request:
         time.sleep(0.005)
-    elif b"LIB-VER" in data and random.random() < RESET_FRACTION:
+    elif b"SETNAME" in data and random.random() < RESET_FRACTION:
         raise ConnectionResetError
     return data
 
 
-def check_replies(library_name: str, trial: Trial) -> str:
+def check_replies(library_name: str, library_version: str, trial: Trial) -> str:
     cluster, proxies = start_proxied_cluster(trial)
     cluster.ensure_leader(1)
-    parameters = ["redis-py" if trial.is_control else library_name, *map(cluster.get_port, cluster.node_ids)]
+    parameters = ["redis-py" if trial.is_control else library_name, library_version, *map(cluster.get_port, cluster.node_ids)]
     process = subprocess.Popen([get_python_path(), "-c", APPLICATION, *map(str, parameters)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     trial.exit_stack.callback(kill_process, process)
     time.sleep(2)
@@ -72,4 +73,5 @@ def check_replies(library_name: str, trial: Trial) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"renamed": partial(check_replies, "payments"), "unnamed": partial(check_replies, "")}, trial_count=3)
+    identities = {"anonymous": ("", ""), "renamed": ("payments", "7.4.0"), "unnamed": ("", "7.4.0")}
+    run_check(__doc__, {variant: partial(check_replies, *identity) for variant, identity in identities.items()}, trial_count=3)
