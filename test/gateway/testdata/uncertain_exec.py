@@ -15,7 +15,7 @@ class SeparatingConnection(redis.Connection):
     """Sends each request of a pipeline once the server has read the previous one."""
 
     def __init__(self, **options: Any) -> None:
-        super().__init__(**options)
+        super().__init__(**options)  # type: ignore[no-untyped-call]
         self.early_replies: list[Any] = []
 
     def pack_commands(self, commands: Any) -> Any:
