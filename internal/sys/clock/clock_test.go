@@ -88,3 +88,17 @@ func BenchmarkSystemNow(b *testing.B) {
 		System{}.Now()
 	}
 }
+
+func TestSkewDoesNotApplyToEarlierReadings(t *testing.T) {
+	host := &manualClock{Reading{Raw: Instant(time.Hour), Boot: Instant(time.Hour)}}
+	faulty, slow := NewFaulty(host, Distortion{}, Distortion{}), Distortion{Skew: -0.75}
+	before := faulty.Now()
+	host.advanceTime(time.Second)
+	faulty.SetDistortions(slow, slow)
+	host.advanceTime(time.Second)
+	for reading, expected := range map[Reading]Reading{before: before, faulty.Now(): host.reading} {
+		if actual, isFound := faulty.FindHostReading(reading); actual != expected || !isFound {
+			t.Errorf("reading %+v: expected host reading %+v, actual %+v (found: %v)", reading, expected, actual, isFound)
+		}
+	}
+}

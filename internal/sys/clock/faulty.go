@@ -74,7 +74,7 @@ func (f *Faulty) GetOffsets() (raw, boot time.Duration) {
 }
 
 // FindHostReading returns the host's reading at which this clock shows reading under the present distortions.
-// It fails while a source stands still.
+// A reading from before them is converted without a skew. It fails while a source stands still.
 func (f *Faulty) FindHostReading(reading Reading) (host Reading, isFound bool) {
 	raw, isRawFound := f.raw.findHostInstant(reading.Raw, f.lastHostReading.Raw)
 	boot, isBootFound := f.boot.findHostInstant(reading.Boot, f.lastHostReading.Boot)
@@ -96,6 +96,9 @@ func (s *distortedSource) findHostInstant(instant, hostNow Instant) (host Instan
 	rate := s.distortion.GetRate()
 	if rate == 0 || hostNow < s.hostOrigin {
 		return 0, false
+	}
+	if instant < s.origin {
+		rate = 1
 	}
 	const limit = float64(Never / 2)
 	return s.hostOrigin.Add(time.Duration(max(-limit, min(float64(instant.Sub(s.origin))/rate, limit)))), true
