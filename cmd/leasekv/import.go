@@ -60,6 +60,7 @@ ttl_seconds or expires_at. Stop the writers of a Redis source first; use rediss:
 	flags.IntVar(&f.csv.DecimalCount, "decimals", 0, "multiply amounts by 10^`N`: 2 stores 12.5 as 1250")
 	flags.BoolVar(&f.csv.HasVerbatimKeys, "verbatim-keys", false, "store keys as they are, even if a spreadsheet seems to have altered them")
 	flags.BoolVar(&f.csv.HasVerbatimValues, "verbatim-values", false, "store values as they are, instead of requiring amounts")
+	flags.BoolVar(&f.csv.HasMultilineFields, "multiline-fields", false, "accept a quoted field whose lines could also be rows")
 	flags = &f.redisFlags
 	flags.StringVar(&f.redis.PasswordFile, "source-password-file", "", "`FILE` with the password of the source server")
 	flags.StringVar(&f.redis.AuthorityFile, "source-ca", "", "PEM `FILE` of the source's authorities (default: the system's)")

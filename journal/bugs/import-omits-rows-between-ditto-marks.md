@@ -4,6 +4,8 @@
 
 **Cause.** That is a valid quoted field of several lines.
 
-**Fix.** A row of several lines is refused if its first and its last line each have all columns and a number as the value. Files of text values are not protected.
+**Fix.** A row of several lines is refused if its first and its last line each have all columns and a number as the value, or any value with `--verbatim-values`. The rows of an export have a checksum instead.
 
-**Test.** `TestRowsBetweenStrayQuotesAreNotOmitted`.
+A text value such as `"Main St⏎Paris, France"` in a file of two columns has the same structure as two stray quotes, so no rule can tell them apart. It is refused too, and `--multiline-fields` decides.
+
+**Tests.** `TestRowsBetweenStrayQuotesAreNotOmitted`, `TestTextValuesBetweenStrayQuotesAreNotOmitted`.

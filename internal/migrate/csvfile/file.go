@@ -45,6 +45,8 @@ type Options struct {
 	DecimalCount int
 	// HasVerbatimKeys and HasVerbatimValues store a field as it is, even if a spreadsheet may have altered it.
 	HasVerbatimKeys, HasVerbatimValues bool
+	// HasMultilineFields accepts a quoted field whose lines could also be rows.
+	HasMultilineFields bool
 }
 
 // File is a migrate.Source.

@@ -110,6 +110,25 @@ func TestRowsBetweenStrayQuotesAreNotOmitted(t *testing.T) {
 	}
 }
 
+func TestTextValuesBetweenStrayQuotesAreNotOmitted(t *testing.T) {
+	for _, content := range []string{
+		"key,value,note\na,gold,\"\nb,silver,x\nc,gold,\"\nd,bronze,y\n", "key,value\r\na,\"\r\nb,silver\r\nc,\"\r\n",
+		"note;key;value\n\";a;gold\n\";b;silver\n", "key,value\na,\"Big\nb,5\"\n",
+	} {
+		_, err := parseContent(t, content, Options{HasVerbatimValues: true})
+		require.ErrorContains(t, err, "line 2: a quoted field spans lines", content)
+		require.ErrorContains(t, err, "--multiline-fields", content)
+		_, err = parseContent(t, content, Options{HasVerbatimValues: true, HasMultilineFields: true})
+		require.NoError(t, err, content)
+	}
+	for _, value := range []string{"two\nlines", "line\n", "Main St, 5\nParis, France", "{\n  \"a\": 1,\n  \"b\": 2\n}", "Ann\n1 Main St, Paris, France"} {
+		content := "key,value\na,\"" + strings.ReplaceAll(value, `"`, `""`) + "\"\nb,x\n"
+		fields, err := parseContent(t, content, Options{HasVerbatimValues: true})
+		require.NoError(t, err, content)
+		require.Equal(t, []string{"a", value, "b", "x"}, fields)
+	}
+}
+
 func TestUnusableFileIsRefused(t *testing.T) {
 	for content, expected := range map[string]string{
 		"": "no row", "key,value\n": "no row", "PK\x03\x04": "workbook", "a;1,50\n": "--delimiter", "Karte,Betrag\na,1\n": "--key-column",

@@ -14,16 +14,17 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// hasMergedRows reports whether fields span several lines, of which the first and the last are each a whole row with an amount.
-// That happens in a file without quoting, if two fields of one column have a quote.
-func (l *layout) hasMergedRows(fields []string) bool {
+// hasMergedRows reports whether fields span several lines, of which the first and the last are each a whole row with a valid value.
+// That happens in a file without quoting, if two fields of one column have a quote. An export's checksum would show it.
+func (f *File) hasMergedRows(fields []string) bool {
 	const lineEndings = "\r\n"
-	if !slices.ContainsFunc(fields, func(field string) bool { return strings.ContainsAny(field, lineEndings) }) {
+	l := &f.layout
+	if f.options.HasMultilineFields || l.getField(fields, columnChecksum) != "" || !slices.ContainsFunc(fields, func(field string) bool { return strings.ContainsAny(field, lineEndings) }) {
 		return false
 	}
 	isRow := func(line string) bool {
 		cells := strings.Split(line, string(l.delimiter))
-		return len(cells) == len(fields) && numberPattern.MatchString(strings.TrimSpace(l.getField(cells, columnValue)))
+		return len(cells) == len(fields) && (f.options.HasVerbatimValues || numberPattern.MatchString(strings.TrimSpace(l.getField(cells, columnValue))))
 	}
 	text := strings.Join(fields, string(l.delimiter))
 	return isRow(text[:strings.IndexAny(text, lineEndings)]) && isRow(text[strings.LastIndexAny(text, lineEndings)+1:])
@@ -35,8 +36,9 @@ func (f *File) parseRow(fields []string, line int, keys *keyStatistics) (record 
 	if len(fields) < l.fieldCount || countFilledFields(fields[l.fieldCount:]) > 0 {
 		return record, fmt.Errorf("the row has %d fields, expected %d; a field that contains %q needs quotes", len(fields), l.fieldCount, l.delimiter)
 	}
-	if l.hasMergedRows(fields) {
-		return record, errors.New("a quoted field spans lines that look like rows; remove the stray quotes, such as ditto marks")
+	if f.hasMergedRows(fields) {
+		return record, errors.New("a quoted field spans lines that look like rows; remove the stray quotes, such as ditto marks, " +
+			"or set --multiline-fields if it is one field")
 	}
 	record = migrate.Record{Key: l.getField(fields, columnKey), Value: l.getField(fields, columnValue), Limit: l.getField(fields, columnLimit), Line: line}
 	held, ttlText, expiryText := l.getField(fields, columnHeld), strings.TrimSpace(l.getField(fields, columnTTL)), strings.TrimSpace(l.getField(fields, columnExpiry))
