@@ -44,6 +44,7 @@ type Engine struct {
 	budget         budget
 	random         rand.PCG
 	executeCommand CommandFunc
+	pooledLiterals []lua.LValue
 
 	// Scratch space of one command.
 	arguments           [][]byte
@@ -66,7 +67,7 @@ func NewEngine() *Engine {
 	}
 	state.Env = newLibrary(state, map[string]lua.LGFunction{
 		concatName: e.concatenateValues, assignName: e.assignField, extendName: e.extendList, appendName: e.appendList, chargeName: e.chargeValue,
-		moduloName: newOperator("__mod", computeModulo), powerName: newOperator("__pow", computePower),
+		moduloName: newOperator("__mod", computeModulo), powerName: newOperator("__pow", computePower), constantName: e.getPooledLiteral,
 	})
 	e.strictMarker = newLibrary(state, map[string]lua.LGFunction{"__index": raiseUndefined})
 	stringMetatable, environmentMetatable := newStringMetatable(state, libraries["string"]), newLibrary(state, map[string]lua.LGFunction{"__newindex": raiseReadOnly})
@@ -106,13 +107,14 @@ func raiseUndefined(state *lua.LState) int {
 func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFailed bool) {
 	e.budget.readClock()
 	state, before := e.states[0], e.budget
-	e.executeCommand = call.ExecuteCommand
+	compiled := call.Script.compiled.Load()
+	e.executeCommand, e.pooledLiterals = call.ExecuteCommand, compiled.pooledLiterals
 	e.random.Seed(rand.Uint64(), 0)
 	state.Push(state.NewFunction(func(state *lua.LState) int {
 		state.Panic = raiseWithoutTraceback
 		e.globals.RawSetString("KEYS", e.newStringList(state, call.Keys))
 		e.globals.RawSetString("ARGV", e.newStringList(state, call.Arguments))
-		state.Push(state.NewFunctionFromProto(call.Script.compiled.Load()))
+		state.Push(state.NewFunctionFromProto(compiled.prototype))
 		state.Call(0, 1)
 		extended = e.appendResult(state, output, call.Version, state.Get(-1), 0)
 		return 0
@@ -120,7 +122,7 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	err := state.PCall(0, 0, nil)
 	e.globals.RawSetString("KEYS", lua.LFalse)
 	e.globals.RawSetString("ARGV", lua.LFalse)
-	e.executeCommand = nil
+	e.executeCommand, e.pooledLiterals = nil, nil
 	var message string
 	if err != nil {
 		message = fmt.Sprintf("%s script: %s", describeError(getErrorValue(err)), call.Script.Digest)

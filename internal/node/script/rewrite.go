@@ -34,7 +34,10 @@ var maxConstructorLength = 511 * lua.FieldsPerFlush
 const maxSyntaxDepth = 400
 
 // rewriter counts the functions that it has rewritten in functionCount.
-type rewriter struct{ depth, functionCount int }
+type rewriter struct {
+	depth, functionCount int
+	pool                 constantPool
+}
 
 func (r *rewriter) enterNode(node ast.PositionHolder) (leave func()) {
 	if r.depth++; r.depth > maxSyntaxDepth {
@@ -246,10 +249,16 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	case *ast.NumberExpr:
 		if number, isValid := parseNumber(node.Value); isValid { // The library would read 010 as 8.
 			node.Value = strconv.FormatFloat(float64(number), 'g', -1, 64)
+			return r.pool.rewriteLiteral(node, number)
 		}
+	case *ast.StringExpr:
+		return r.pool.rewriteLiteral(node, lua.LString(node.Value))
+	case *ast.IdentExpr:
+		r.pool.countName(node.Value, node)
 	case *ast.AttrGetExpr:
 		r.rewriteExpressions(&node.Object, &node.Key)
 	case *ast.FuncCallExpr:
+		r.pool.countName(node.Method, node)
 		r.rewriteExpressions(&node.Func, &node.Receiver)
 		r.rewriteList(node.Args)
 	case *ast.LogicalOpExpr:

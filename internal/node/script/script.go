@@ -27,9 +27,14 @@ type Script struct {
 	Source []byte
 	// Digest is the result of kv.ComputeScriptDigest.
 	Digest   string
-	compiled atomic.Pointer[lua.FunctionProto]
+	compiled atomic.Pointer[compiledScript]
 	// isSlow is true if the last run exceeded InlineLimits.
 	isSlow atomic.Bool
+}
+
+type compiledScript struct {
+	prototype      *lua.FunctionProto
+	pooledLiterals []lua.LValue
 }
 
 // NewScript does not check source.
@@ -45,20 +50,22 @@ func (s *Script) Compile() error {
 	if s.compiled.Load() != nil {
 		return nil
 	}
-	return s.parseSource(func(statements []ast.Stmt) error {
-		compiled, err := lua.Compile(statements, chunkName)
+	return s.parseSource(func(statements []ast.Stmt, pooledLiterals []lua.LValue) error {
+		prototype, err := lua.Compile(statements, chunkName)
 		if err == nil {
-			s.compiled.Store(compiled)
+			s.compiled.Store(&compiledScript{prototype, pooledLiterals})
 		}
 		return err
 	})
 }
 
 // CheckSyntax is the part of Compile whose time is linear in the size of the source.
-func (s *Script) CheckSyntax() error { return s.parseSource(func([]ast.Stmt) error { return nil }) }
+func (s *Script) CheckSyntax() error {
+	return s.parseSource(func([]ast.Stmt, []lua.LValue) error { return nil })
+}
 
 // parseSource passes the rewritten statements to compile.
-func (s *Script) parseSource(compile func([]ast.Stmt) error) (err error) {
+func (s *Script) parseSource(compile func(statements []ast.Stmt, pooledLiterals []lua.LValue) error) (err error) {
 	// The library reports some exceeded limits by a panic.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -75,5 +82,7 @@ func (s *Script) parseSource(compile func([]ast.Stmt) error) (err error) {
 	if err != nil {
 		return err
 	}
-	return compile(new(rewriter).rewriteBlock(statements))
+	var r rewriter
+	statements = r.rewriteBlock(statements)
+	return compile(statements, r.pool.values)
 }
