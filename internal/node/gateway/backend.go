@@ -16,6 +16,9 @@ import (
 
 // backend implements server.Backend. Its methods run on the loop.
 type backend struct {
+	// forbiddenWriteCount counts the requests with isRevoked. Those of a closed session count while they are in a router.
+	forbiddenWriteCount int
+
 	options Options
 	loop    *eventloop.Loop
 	bootID  string

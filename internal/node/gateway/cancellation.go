@@ -1,14 +1,36 @@
 package gateway
 
-import "github.com/bellhaven-pay/leasekv/internal/node/server"
+import (
+	"cmp"
 
-var _ server.WriteHolder = (*session)(nil)
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+)
+
+var (
+	_ server.WriteHolder    = (*session)(nil)
+	_ server.WriteForwarder = (*backend)(nil)
+)
 
 // CancelWrites implements server.WriteHolder. The routers return the writes when they next look at them.
 func (s *session) CancelWrites(cause error) {
 	for r := s.head; r != nil; r = r.next {
-		if r.class.IsWrite() && !r.isReadOnlyScript && !r.isAnswered && r.fanOut == nil && r.cancelCause == nil {
-			r.cancelCause = cause
+		if r.class.IsWrite() && !r.isReadOnlyScript && !r.isAnswered && r.fanOut == nil {
+			r.cancelCause = cmp.Or(r.cancelCause, cause)
+			r.setRevoked(true)
 		}
 	}
 }
+
+func (r *request) setRevoked(isRevoked bool) {
+	if r.isRevoked == isRevoked {
+		return
+	}
+	if r.isRevoked = isRevoked; isRevoked {
+		r.session.backend.forbiddenWriteCount++
+	} else {
+		r.session.backend.forbiddenWriteCount--
+	}
+}
+
+// HasForbiddenWrites implements server.WriteForwarder.
+func (b *backend) HasForbiddenWrites() bool { return b.forbiddenWriteCount > 0 }

@@ -167,13 +167,14 @@ func TestRequestsToOneSlotExecuteOnceAndInOrder(t *testing.T) {
 			s.runStep(true)
 		}
 		s.paused = ""
-		isWaiting := func(c *simulatedClient) bool { return !c.session.IsEmpty() }
+		isWaiting := func(c *simulatedClient) bool { return !c.session.IsEmpty() || s.backend.HasForbiddenWrites() }
 		for deadline := s.now + time.Minute; slices.ContainsFunc(s.clients, isWaiting) && s.now < deadline; {
 			for range 1000 {
 				s.runStep(false)
 			}
 		}
 		require.Empty(t, s.backend.slotQueues, "seed %d", seed)
+		require.Zero(t, s.backend.forbiddenWriteCount, "seed %d", seed)
 		for _, c := range s.clients {
 			require.NoError(t, s.checkReplies(c, outcomeCounts), "seed %d", seed)
 			require.Zero(t, c.session.GetQueuedSize()+c.session.admittedWeight+c.session.writeCount+c.session.routedWriteCount, "seed %d", seed)

@@ -58,6 +58,7 @@ func (r *request) recordUncertainty(isUncertain bool) {
 // handleFailure takes r back from its router without a reply.
 func (r *request) handleFailure(cause error) {
 	if r.session.isClosed {
+		r.setRevoked(false)
 		return
 	}
 	isFinished := r.cancelCause != nil || !r.isOutOfOrder && !errors.Is(cause, routing.ErrSlotMoved)
@@ -73,6 +74,7 @@ func (r *request) handleFailure(cause error) {
 func (r *request) handleReply(source readSource, encoding []byte) {
 	s, q := r.session, r.queue
 	if s.isClosed {
+		r.setRevoked(false)
 		return
 	}
 	s.detectOrphan(r)

@@ -59,6 +59,8 @@ type request struct {
 	isOutOfOrder bool
 	// isPostponed marks a read whose reply was discarded for lack of memory.
 	isPostponed bool
+	// isRevoked marks an unanswered write after session.CancelWrites or session.Close.
+	isRevoked bool
 	// cancelCause, unless nil, forbids further attempts.
 	cancelCause error
 }

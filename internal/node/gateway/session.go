@@ -252,6 +252,7 @@ func (s *session) finishRequest(r *request) {
 		r.fanOut.finishPart()
 		return
 	}
+	r.setRevoked(false)
 	r.isAnswered = true
 	s.replySize += len(r.reply)
 	if r == s.head {
@@ -280,8 +281,10 @@ func (s *session) Close() {
 			r.fanOut.abandonParts()
 		}
 		next := r.next
-		*r, r = request{session: s}, next
+		r.setRevoked(false)
+		*r, r = request{session: s, isRevoked: r.class.IsWrite()}, next
 	}
+	s.backend.forbiddenWriteCount += s.routedWriteCount
 	delete(s.backend.watchedSessions, s)
 	*s = session{backend: s.backend, client: s.client, socket: s.socket, isClosed: true}
 }

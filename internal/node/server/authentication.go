@@ -76,9 +76,6 @@ func (s *Server) SetSecurity(state *security.State) {
 	s.admission.unverified = slices.Collect(maps.Keys(s.admission.authenticated))
 }
 
-// GetUsersDigest returns the security.Status.Users of the last SetSecurity, or "".
-func (s *Server) GetUsersDigest() string { return s.usersDigest }
-
 func (s *Server) hasUnverifiedLogins() bool {
 	return s.admission != nil && len(s.admission.unverified) > 0
 }

@@ -4,10 +4,28 @@ import "errors"
 
 var errAccessChanged = errors.New("the user's access has changed while the write waited")
 
-// WriteHolder is a Session that holds writes for a leader.
+// WriteHolder is a Session that holds writes, as for a leader or the script worker.
 type WriteHolder interface {
 	// CancelWrites forbids further attempts of the unanswered writes. An attempt in flight still gets its reply.
 	CancelWrites(cause error)
+}
+
+var _ WriteHolder = (*nodeSession)(nil)
+
+// WriteForwarder is a Backend whose attempts of writes can wait in another process.
+type WriteForwarder interface {
+	// HasForbiddenWrites reports whether a write that was cancelled, or whose session is closed, may still be executed.
+	HasForbiddenWrites() bool
+}
+
+// GetUsersDigest returns the security.Status.Users of the last SetSecurity, or "" until the writes that those users forbid have ended.
+func (s *Server) GetUsersDigest() string {
+	forwarder, isForwarder := s.backend.(WriteForwarder)
+	if s.enforcedUsersDigest != s.usersDigest && (s.hasUnverifiedLogins() || isForwarder && forwarder.HasForbiddenWrites()) {
+		return ""
+	}
+	s.enforcedUsersDigest = s.usersDigest
+	return s.usersDigest
 }
 
 // cancelHeldWrites precedes applyRole. It keeps the writes that the previous users have allowed only if role and the current rules do so too.

@@ -57,7 +57,9 @@ type Server struct {
 	admission    *admissionState
 
 	usersDigest string
-	auditLog    *auditlog.Log
+	// enforcedUsersDigest is the last usersDigest that GetUsersDigest has returned.
+	enforcedUsersDigest string
+	auditLog            *auditlog.Log
 	// parsedRules caches the first argument of RESTRICT.
 	parsedRules map[string]*security.Rules
 

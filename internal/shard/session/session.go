@@ -95,6 +95,7 @@ type Session struct {
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm   raft.Term
 	refusal        writeRefusal
+	cancellation   cancellation
 	library        Library
 	redirectedKeys redirectedKeys
 	// hasPipelinedWrites is true once a write and another request were unanswered together.

@@ -64,6 +64,8 @@ func (s *Session) runHeadWrite() bool {
 		s.failHead("ERR " + err.Error())
 	case errors.Is(err, errTransactionCost):
 		s.failHead("EXECABORT " + err.Error())
+	case errors.Is(err, errCancelled):
+		s.refuseHead("TRYAGAIN the request was not executed: " + s.cancellation.cause.Error())
 	case errors.Is(err, errOvertaken), errors.Is(err, errProgramBacklog):
 		s.refuseHead("TRYAGAIN " + err.Error())
 	case errors.Is(err, errHeldTooLong):
@@ -86,6 +88,9 @@ func (s *Session) proposePipelinedWrites(maxProposedSize int) {
 
 func (s *Session) proposeNextWrite() error {
 	g, r := s.group, s.nextWrite
+	if r.sequence <= s.cancellation.lastSequence {
+		return errCancelled
+	}
 	if !g.mayWriteSlot(r) {
 		return errSlotUnavailable
 	}

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+func TestWriteInFlightIsForbiddenUntilItsAttemptEnds(t *testing.T) {
+	cancelWrites := func(s *session) { s.CancelWrites(errors.New("no access")) }
+	for _, steps := range [][]func(*session){{cancelWrites}, {(*session).Close}, {cancelWrites, cancelWrites, (*session).Close}} {
+		s := newSimulation(t, 1)
+		c := s.clients[0]
+		s.queueOperation(c, routing.PlainWrite, 0)
+		s.queueOperation(c, routing.Read, 1)
+		s.queueOperation(c, routing.DeduplicatedWrite, 2)
+		c.session.RunQueue()
+		require.False(t, s.backend.HasForbiddenWrites())
+		for _, step := range steps {
+			step(c.session)
+		}
+		require.True(t, s.backend.HasForbiddenWrites())
+		s.runFor(time.Second)
+		require.Zero(t, s.backend.forbiddenWriteCount)
+	}
+}
