@@ -1,11 +1,14 @@
-# `EXPIRETIME` is later than the time that was set (open)
+# `EXPIRETIME` was later than the time that was set
 
-The [design](../hashes.md) accepted this. A model measured 1.0 to 1.1 s after 10 s on a new cluster, and a growth of 6 ms a second.
+**Found by** a model, after the [design](../hashes.md) had accepted it: 1.0 to 1.1 s after 10 s on a new cluster, growing by 6 ms a second.
 
-The reply is the wall clock plus the TTL. A TTL runs by the log's clock, which is slow on purpose and stops without a leader, so the key really expires that late.
+**Cause.** The reply was the wall clock plus the TTL. A TTL runs by the log's clock, which is slow on purpose and stops without a leader.
 
-No fix is reasonable. Storing the given time costs 8 bytes a key and a new format, and the reply would then name a time at which the key still exists. Expiry by the wall clock would let one wrong clock delete keys early.
+**Fix.** From feature version 5, a key whose expiry is given as a Unix time stores that time as its last attribute, for as long as it keeps that TTL. `EXPIRETIME` returns it, and `GT` and `LT` compare it.
+The key still expires by the log's clock, and so can exist after that time. Expiry by the wall clock would let one wrong clock delete keys early. For a relative TTL, or one set before the upgrade, the reply remains an estimate.
+
+**Tests.** `TestExpireTimeReturnsTheTimeThatWasSet`, `TestUnixExpiryLastsAsLongAsItsTTL`, `TestUnixTimeIsProposedOnlyFromItsFeatureVersion`.
+
+**Cost.** By the encoding, about 15 bytes for such a key, or 6 if it has been charged. Other keys are unchanged.
 
 redis_rate admits early under a new leader whose clock is ahead, because it computes with `TIME`. That was not run. A `TIME` that follows the log's clock would drift from Unix time without a bound, and one that never goes back does not help against a clock that is ahead.
-
-Expected-failure test: `expire_time_drifts`.

@@ -7,3 +7,4 @@
 **Fix.** `checkWriteMemory` admits a transaction if it would admit each step, settlements included. Before it refuses a request ID, it waits for the unapplied writes of that key, which can delay an `OOM` by one commit.
 
 **Test.** `TestFullShardJudgesATransactionByItsSteps` and `TestFullShardAnswersTheRepeatOfAnUnappliedDebit`.
+`TestEveryFormOfACommandMeetsTheRulesOfTheBareOne` runs every command on keys bare, in `MULTI`, in `EVAL` and sequenced, on a normal, a full and an idle shard.

@@ -8,4 +8,8 @@
 
 **Postponed deadlines.** The first fix still forgot an earlier raise when a later one postponed the deadline. The raises of a hold now form a linked list, and a postponement extends the last 1,000. It adds a margin of the remaining duration, so that raises which each renew `HOLD` cost one pass for each such duration, and not one each. A list in the hold's own record was rejected, because every capture would copy it into the feed.
 
-**Tests.** `TestRaiseIsRememberedUntilTheDeadlineOfItsHold`, `TestRaisesAreRememberedAfterLaterRaisesPostponeTheDeadline`.
+**Over 1,000 raises.** The older ones were still forgotten. The pass now stores the next raise among the open holds, due at once. The leader's expiry command for it extends the next 1,000, with the feed event `raises-extended`.
+That cursor is replicated, and moves and is restored with its slot. `HOLDS`, exports and the feed's effects omit it, and the count of holds includes it. The pass has until the former deadline plus the retention.
+One unbounded pass was rejected because it would stall the shard, and a limit on raises because it would decline payments.
+
+**Tests.** `TestEveryRaiseOfALongListOutlastsAPostponement`, `TestRaiseIsRememberedUntilTheDeadlineOfItsHold`, `TestRaisesAreRememberedAfterLaterRaisesPostponeTheDeadline`.

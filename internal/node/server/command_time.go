@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 )
 
 // The log knows no wall clock. The node that parses or answers a command converts between a Unix time and a TTL with its own.
+// A key also stores the Unix time with which its TTL was set.
 
 // Units of expiry arguments and replies.
 const (
@@ -49,6 +51,7 @@ func resolveWallTime(wallTime int64) int64 {
 }
 
 // parseTTL parses an expiry argument of the named command. It returns 0 for a time that is not in the future.
+// For a Unix time it sets write.UnixExpiry.
 func (f timeFormat) parseTTL(write *kv.Command, commandName, argument []byte) (time.Duration, error) {
 	count, err := parseInteger(argument)
 	// Around this bound, Redis finds that the expiry time overflows.
@@ -57,6 +60,7 @@ func (f timeFormat) parseTTL(write *kv.Command, commandName, argument []byte) (t
 	}
 	ttlMilliseconds := count * f.unit.Milliseconds()
 	if f.isAbsolute {
+		write.UnixExpiry = ttlMilliseconds
 		ttlMilliseconds -= resolveWallTime(write.WallTime)
 	}
 	if ttlMilliseconds > MaxTTL.Milliseconds() {
@@ -117,7 +121,7 @@ func newTTLReader(format timeFormat) readFunc {
 		// Expiry times are rounded up to a millisecond, and the reply must not exceed the TTL that was set.
 		count, unit := ttl.Milliseconds(), format.unit.Milliseconds()
 		if format.isAbsolute {
-			count += resolveWallTime(r.WallTime)
+			count = cmp.Or(state.GetUnixExpiry(r.Arguments[0]), count+resolveWallTime(r.WallTime))
 		}
 		return resp.AppendInteger(output, (count+unit/2)/unit)
 	}

@@ -140,6 +140,9 @@ func (c *connection) parseWrite(request *DataRequest) error {
 	if err := request.command.parseWrite(write, request.Arguments); err != nil {
 		return err
 	}
+	if c.node != nil {
+		c.node.server.dropUnsupportedUnixExpiry(write)
+	}
 	return write.Validate()
 }
 

@@ -49,6 +49,13 @@ func (s *NodeServer) setRetention(write *kv.Command) {
 	write.HasExactRetention = s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion
 }
 
+// dropUnsupportedUnixExpiry leaves only the TTL while a member may be unable to store the Unix time.
+func (s *NodeServer) dropUnsupportedUnixExpiry(write *kv.Command) {
+	if write.UnixExpiry != 0 && s.replica.GetFeatureVersion() < kv.UnixExpiryVersion {
+		write.UnixExpiry = 0
+	}
+}
+
 // QueueRequest implements Session. It redirects a request that belongs to another shard.
 func (n *nodeSession) QueueRequest(request *DataRequest) error {
 	s, keySlot := n.server, request.Slot

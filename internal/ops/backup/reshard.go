@@ -127,7 +127,7 @@ func (c *recordCursor) peekRecord(ctx context.Context) (*kv.Record, error) {
 }
 
 func (c *recordCursor) collectRecord(record kv.Record) error {
-	if record.Kind == kv.RecordHeader || record.Kind != kv.RecordTrailer && !c.slots.Contains(record.GetSlot()) {
+	if record.Kind != kv.RecordHeader && record.Kind != kv.RecordTrailer && !c.slots.Contains(record.GetSlot()) {
 		return nil
 	}
 	if record.Time != 0 {
@@ -137,10 +137,10 @@ func (c *recordCursor) collectRecord(record kv.Record) error {
 	return nil
 }
 
-// getMergeOrder puts the keys, holds and payments first, then the debits and credits by expiry time, and the trailer last.
+// getMergeOrder puts the header, keys, holds and payments first, then the debits and credits by expiry time, and the trailer last.
 func getMergeOrder(record *kv.Record) uint64 {
 	switch record.Kind {
-	case kv.RecordKey, kv.RecordHolds, kv.RecordPayment:
+	case kv.RecordHeader, kv.RecordKey, kv.RecordHolds, kv.RecordPayment:
 		return 0
 	case kv.RecordRequest:
 		return uint64(record.Time)

@@ -75,10 +75,14 @@ func (b *Backup) RestoreShards(ctx context.Context, options RestoreOptions, shar
 	return b.restoreTargets(ctx, options, shards, targets)
 }
 
-// checkFeatureSupport keeps the data of a cluster with a configuration group from serving at a lower feature version.
+// checkFeatureSupport keeps the data from serving at a lower feature version than its records or its configuration group need.
 func (b *Backup) checkFeatureSupport(targets []restoreTarget, shards []int) error {
+	version, err := b.findRequiredVersion()
+	if err != nil {
+		return err
+	}
 	for _, shard := range shards {
-		if err := findCommonFeatureVersion(targets[shard].members).CheckSupport(raft.FeatureVersionConfiguration); err != nil && b.Manifest.Configuration != nil {
+		if err := findCommonFeatureVersion(targets[shard].members).CheckSupport(version); err != nil {
 			return fmt.Errorf("shard %d has a member that cannot hold the backup; nothing was modified: %w", shard, err)
 		}
 	}

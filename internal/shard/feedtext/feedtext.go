@@ -158,7 +158,7 @@ func appendEffects(output []byte, record *kv.FeedRecord) []byte {
 	w := fieldWriter{output: append(output, '['), isJSON: true, packsHashes: hasLargeHashes(record)}
 	for step := range record.Changes {
 		for index := range record.Changes[step].Effects {
-			if effect := &record.Changes[step].Effects[index]; effectNames[effect.Kind] != "" {
+			if effect := &record.Changes[step].Effects[index]; effectNames[effect.Kind] != "" && !effect.IsRaiseCursor() {
 				if w.beginObject(); len(record.Changes) > 1 {
 					w.writeInteger("step", int64(step))
 				}

@@ -106,16 +106,20 @@ func (s *State) setKey(command *Command) (result Result, isStored bool) {
 		}
 		return result, true
 	}
-	if command.TTL > 0 {
+	unixExpiry := s.selectUnixExpiry(command)
+	switch {
+	case command.TTL > 0:
 		expiry = s.computeKeyExpiry(command.TTL)
-	} else if !command.KeepsTTL {
+	case command.KeepsTTL:
+		unixExpiry = lookup.getUnixExpiry()
+	default:
 		expiry = noExpiry
 	}
 	contents := keyContents{value: command.Values[0], expiry: expiry}
 	if command.HasLimit {
 		contents.attributes = (&Balance{Limit: command.Amount}).appendAttributes(make([]byte, 0, attributeSizeLimit))
 	}
-	s.putKey(&lookup, command.Keys[0], &contents)
+	s.putKeyWithUnixExpiry(&lookup, command.Keys[0], &contents, unixExpiry)
 	return result, true
 }
 
@@ -189,20 +193,24 @@ func (s *State) executeExpire(command *Command) Result {
 	if command.TTL > 0 {
 		newExpiry = s.computeKeyExpiry(command.TTL)
 	}
-	if !lookup.isLive || command.ExpireFlags&^findSatisfiedFlags(oldExpiry, newExpiry) != 0 {
+	satisfiedFlags, unixExpiry := findSatisfiedFlags(oldExpiry, newExpiry), s.selectUnixExpiry(command)
+	if oldUnixExpiry := lookup.getUnixExpiry(); oldUnixExpiry != 0 && unixExpiry != 0 {
+		satisfiedFlags = findSatisfiedFlags(oldUnixExpiry, unixExpiry)
+	}
+	if !lookup.isLive || command.ExpireFlags&^satisfiedFlags != 0 {
 		return newIntegerResult(0)
 	}
 	if command.TTL <= 0 {
 		return s.deleteUnlessHeld(&lookup)
 	}
 	s.copiedSize += len(value)
-	s.putKey(&lookup, command.Keys[0], lookup.record.replaceExpiry(newExpiry))
+	s.putKeyWithUnixExpiry(&lookup, command.Keys[0], lookup.record.replaceExpiry(newExpiry), unixExpiry)
 	return newIntegerResult(1)
 }
 
-func findSatisfiedFlags(oldExpiry, newExpiry raft.LogTime) ExpireFlags {
+func findSatisfiedFlags[T ~int64](oldExpiry, newExpiry T) ExpireFlags {
 	switch {
-	case oldExpiry == noExpiry:
+	case oldExpiry == T(noExpiry):
 		return ExpireIfPersistent | ExpireIfLess
 	case newExpiry < oldExpiry:
 		return ExpireIfVolatile | ExpireIfLess

@@ -78,7 +78,7 @@ func (s *State) loadRaisedHold(command *Command) *storedPayment {
 	s.loadRequestID(newRequestName(command.Keys[0], command.TargetID), hold)
 	switch {
 	case raise.outcome != outcomeApproved:
-	case !hold.isOpenHold:
+	case !hold.isOpenHold || hold.kind == kindRaise:
 		raise.outcome, raise.Status = outcomeNoHold, hold.getStatus()
 	case !slices.EqualFunc(raise.charges, hold.charges, haveSameKeyAndRole):
 		raise.outcome = outcomeOtherKeys

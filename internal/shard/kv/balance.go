@@ -10,22 +10,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// Generation identifies a balance from its first debit or hold until its key is set, deleted or expired. A payment
-// changes only the generation that it has charged (journal/authorization.md).
-type Generation uint32
-
-const (
-	// noGeneration is that of a balance to which no payment refers.
-	noGeneration   Generation = 0
-	generationSize int        = 4
-)
-
 // Balance describes a key that holds an integer. Available is the value of the key. The other fields are its
 // attributes, each of which may end the encoding:
 //
 //	zigzag varint  Limit
-//	uint32         Generation, little endian
+//	uint32         the low bits of Generation
 //	varints        HoldCount, Held
+//	varint         the high bits of Generation
 //
 // A key without attributes has its value as its limit. Available+Held always fits an int64.
 type Balance struct {
@@ -59,20 +50,46 @@ func (b *Balance) addCharge(spentChange, heldChange int64) (isValid bool) {
 
 // changeLimit keeps the spent and the held amount. After an overflow, b must be discarded.
 func (b *Balance) changeLimit(limit int64) (isValid bool) {
-	_, isSpentValid := b.ComputeSpent()
-	change, isValid := subtractIntegers(limit, b.Limit)
+	spent, isSpentValid := b.ComputeSpent()
+	unspent, isUnspentValid := subtractIntegers(limit, spent)
 	b.Limit = limit
-	return isSpentValid && isValid && b.addAvailable(change)
+	b.Available, isValid = subtractIntegers(unspent, b.Held)
+	return isSpentValid && isUnspentValid && isValid
 }
 
+// appendAttributes omits the attributes that are 0 from the end.
 func (b *Balance) appendAttributes(buffer []byte) []byte {
+	if b.Generation.isSerial() {
+		return b.appendAllAttributes(buffer)
+	}
 	if buffer = binary.AppendVarint(buffer, b.Limit); b.Generation != noGeneration {
-		buffer = appendGeneration(buffer, b.Generation)
+		buffer = b.Generation.appendLowBits(buffer)
 	}
 	if b.HoldCount > 0 {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, b.HoldCount), b.Held)
 	}
 	return buffer
+}
+
+func (b *Balance) appendAllAttributes(buffer []byte) []byte {
+	buffer = b.Generation.appendLowBits(binary.AppendVarint(buffer, b.Limit))
+	return b.Generation.appendHighBits(wire.AppendUint(wire.AppendUint(buffer, b.HoldCount), b.Held))
+}
+
+// readAttributes keeps the fields that reader lacks.
+func (b *Balance) readAttributes(reader *wire.Reader) {
+	if reader.Len() > 0 {
+		b.Limit = reader.ReadInt()
+	}
+	if reader.Len() > 0 {
+		b.Generation = readGenerationLowBits(reader)
+	}
+	if reader.Len() > 0 {
+		b.HoldCount, b.Held = readAmount(reader), readAmount(reader)
+	}
+	if reader.Len() > 0 {
+		b.Generation += readGenerationHighBits(reader)
+	}
 }
 
 // decodeBalance returns false, and a zero balance, unless r holds an integer.
@@ -87,27 +104,8 @@ func (c *keyContents) decodeBalance() (balance Balance, isInteger bool) {
 	}
 	balance = Balance{Limit: available, Available: available}
 	reader := wire.NewReader(c.attributes)
-	if reader.Len() > 0 {
-		balance.Limit = reader.ReadInt()
-	}
-	if reader.Len() > 0 {
-		balance.Generation = readGeneration(&reader)
-	}
-	if reader.Len() > 0 {
-		balance.HoldCount, balance.Held = readAmount(&reader), readAmount(&reader)
-	}
+	balance.readAttributes(&reader)
 	return balance, true
-}
-
-func appendGeneration(buffer []byte, generation Generation) []byte {
-	return binary.LittleEndian.AppendUint32(buffer, uint32(generation))
-}
-
-func readGeneration(reader *wire.Reader) Generation {
-	if field := reader.ReadFixed(generationSize); field != nil {
-		return Generation(binary.LittleEndian.Uint32(field))
-	}
-	return noGeneration
 }
 
 func readAmount(reader *wire.Reader) int64 { return int64(reader.ReadBounded(math.MaxInt64)) }
@@ -133,6 +131,7 @@ func (s *State) storesAttributes(lookup *keyLookup) bool {
 // putBalance stores balance with its attributes.
 func (s *State) putBalance(lookup *keyLookup, key []byte, balance *Balance, expiry raft.LogTime) {
 	var buffer [attributeSizeLimit]byte
+	s.observeGeneration(balance.Generation)
 	s.putInteger(lookup, key, balance.Available, balance.appendAttributes(buffer[:0]), expiry)
 }
 
@@ -149,10 +148,6 @@ func (s *State) putInteger(lookup *keyLookup, key []byte, value int64, attribute
 	var buffer [20]byte
 	s.putKey(lookup, key, &keyContents{value: strconv.AppendInt(buffer[:0], value, 10), attributes: attributes, expiry: expiry})
 }
-
-// createGeneration derives a generation from the state hash, which is equal on all replicas. The hash covers
-// every payment that refers to an earlier generation, and did not when that generation was created.
-func (s *State) createGeneration() Generation { return max(1, Generation(s.GetHash()>>32)) }
 
 // GetBalance returns the balance of key with ResultBalance, or else ResultNoKey or ResultNotInteger.
 func (s *State) GetBalance(key []byte) (Balance, ResultKind) {

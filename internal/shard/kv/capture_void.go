@@ -88,8 +88,11 @@ func (s *State) voidRaise(command *Command) {
 	if raise.Released += s.current.Released; command.Amount >= remainder {
 		raise.Status = StatusVoided
 	}
-	s.current.Status = raise.Status
-	s.putPayment(raise, command.Retention)
+	if s.current.Status = raise.Status; raise.isOpenHold {
+		s.putHold(raise)
+	} else {
+		s.putPayment(raise, command.Retention)
+	}
 }
 
 // executeExpireHold checks the deadline again, because earlier entries may have changed the hold since the leader read it.
@@ -97,6 +100,10 @@ func (s *State) executeExpireHold(command *Command) Result {
 	hold := &s.target
 	s.loadPayment(newRequestName(command.Keys[0], command.TargetID), hold)
 	if !hold.isOpenHold || hold.expiry > s.keys.now.value && !defect.ExpiryIgnoresDeadline {
+		return newIntegerResult(0)
+	}
+	if hold.kind == kindRaise {
+		s.continueRaiseExtension(hold, command)
 		return newIntegerResult(0)
 	}
 	s.current.resetFields(kindVoid)

@@ -42,6 +42,7 @@ func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
 		s.beginSlotEpoch(entry.Term.GetEpoch())
 	}
 	s.version = version
+	s.enableExtendedRecords()
 	switch log := &s.changes; {
 	case version < raft.FeatureVersionTransactions:
 		*log = changeLog{}

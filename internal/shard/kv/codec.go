@@ -36,6 +36,9 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 	if command.HasExactRetention && operation.exactRetentionOp != 0 {
 		encodedOp = operation.exactRetentionOp
 	}
+	if command.UnixExpiry > 0 && command.Op.usesUnixExpiry() {
+		buffer = wire.AppendUint(append(buffer, byte(opUnixExpiry)), command.UnixExpiry)
+	}
 	buffer = appendList(wire.AppendUint(buffer, encodedOp), command.Keys)
 	if operation.hasValues {
 		buffer = appendList(buffer, command.Values)
@@ -48,6 +51,12 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 func DecodeCommand(data []byte, command *Command) error {
 	reader := wire.NewReader(data)
 	*command = Command{Op: readOp(&reader), Keys: command.Keys[:0], Values: command.Values[:0], KeyOptions: command.KeyOptions[:0]}
+	if command.Op == opUnixExpiry {
+		command.UnixExpiry = readAmount(&reader)
+		if command.Op = readOp(&reader); command.UnixExpiry == 0 || !command.Op.usesUnixExpiry() {
+			reader.Fail("operation %d cannot have the Unix time %d", command.Op, command.UnixExpiry)
+		}
+	}
 	if baseOp := baseOps[command.Op]; baseOp != 0 {
 		command.Op, command.HasExactRetention = baseOp, true
 	}

@@ -102,6 +102,8 @@ type Command struct {
 	KeyOptions  []KeyOption
 	KeyAccess   KeyAccess
 	Transaction *Transaction
+	// UnixExpiry, unless 0, is the Unix time in milliseconds from which TTL was computed. It needs UnixExpiryVersion.
+	UnixExpiry int64
 	// WallTime, unless 0, is the Unix time in milliseconds from which the parser counts TTL. It is not encoded.
 	WallTime int64
 }

@@ -56,7 +56,7 @@ type sizeRecorder = func(key []byte, size int, isExtension bool)
 // AddCommand records the next command, a value of AppendCommand. The last pendingCount before it are not applied.
 func (e *CopyEstimator) AddCommand(encoded []byte, pendingCount int) {
 	reader := wire.NewReader(encoded)
-	if op := readOp(&reader); len(encoded) >= minTrackedSize || getOperation(op).copiesValue || op == OpTransaction {
+	if op := readOp(&reader); len(encoded) >= minTrackedSize || getOperation(op).copiesValue || op == OpTransaction || op == opUnixExpiry {
 		e.estimateCommand(encoded, pendingCount, func(key []byte, size int, isExtension bool) {
 			bucket, added := e.findBucket(key, pendingCount), extension{keyHash: xxhash.Sum64(key), number: e.addedCount + 1}
 			if bucket.extensionCount++; isExtension {

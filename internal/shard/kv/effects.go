@@ -98,7 +98,7 @@ func (s *State) executeEffects(command *Command) Result {
 			continue
 		}
 		if lookup := s.keys.findKey(key); effect.action == actionPut && !effect.record.isExpired(now) {
-			s.putKey(&lookup, key, effect.record.replaceExpiry(effect.record.expiry))
+			s.putExactContents(&lookup, key, effect.record.replaceExpiry(effect.record.expiry))
 		} else if lookup.isLive {
 			s.deleteKey(&lookup)
 		} else if s.version >= raft.FeatureVersionCorrections {

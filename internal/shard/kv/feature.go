@@ -13,8 +13,14 @@ const ExactRetentionVersion = raft.FeatureVersionRegistry
 func GetRequiredVersion(command []byte) raft.FeatureVersion {
 	reader := wire.NewReader(command)
 	encodedOp := readOp(&reader)
-	if encodedOp == OpTransaction {
+	switch encodedOp {
+	case OpTransaction:
 		return getTransactionVersion(command)
+	case OpMoveStep:
+		return getMoveStepVersion(command)
+	case opUnixExpiry:
+		return UnixExpiryVersion
+	default:
 	}
 	if baseOp := baseOps[encodedOp]; baseOp != 0 {
 		return max(getOperation(baseOp).version, ExactRetentionVersion)

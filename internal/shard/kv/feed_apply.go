@@ -68,10 +68,15 @@ func (s *State) storeEffect(effect *FeedEffect, expiry raft.LogTime) {
 	if effect.Kind.IsKeyEffect() {
 		switch lookup := s.keys.findKey(effect.Key); {
 		case effect.Kind == EffectPutKey && !effect.KeepsValue:
-			s.keys.putRecord(&lookup, effect.Key, effect.getContents(expiry))
+			contents := effect.getContents(expiry)
+			balance, _ := contents.decodeBalance()
+			s.observeGeneration(balance.Generation)
+			s.keys.putRecord(&lookup, effect.Key, contents)
 		case !lookup.isStored:
 		case effect.KeepsValue:
-			s.keys.putRecord(&lookup, effect.Key, lookup.record.replaceExpiry(expiry))
+			contents := lookup.record.replaceExpiry(expiry)
+			contents.attributes = effect.attributes
+			s.keys.putRecord(&lookup, effect.Key, contents)
 		default:
 			s.keys.removeRecord(&lookup)
 		}

@@ -15,7 +15,8 @@ import (
 //	change  byte Op, byte flags, [len(Keys)], Keys, [RequestID], [TargetID], [Amount], effects, result
 //	effect  byte EffectKind + flags, [key], [TTL], then for
 //	          a key:      [descriptor, attributes, Value], [difference in Available, [in Held, in Limit]]
-//	          a request:  [RequestID], byte outcome, change, remaining, [uint32 generation]
+//	          only a TTL: [Unix time, 0]
+//	          a request:  [RequestID], byte outcome, change, remaining, [low bits of the generation]
 //	          a payment:  [RequestID], payment
 //	result  byte flags, byte Kind, Integer, [Reason, 1 + index of ReasonKey, Totals]
 type FeedRecord struct {
@@ -219,7 +220,11 @@ func (r *FeedRecord) readEffect(reader *wire.Reader, flags byte, change *FeedCha
 	}
 	effect.request = request{outcome: outcome(reader.ReadBounded(uint64(outcomeCount - 1))), change: reader.ReadInt(), remaining: reader.ReadInt()}
 	if flags&effectHasGeneration != 0 {
-		effect.request.generation = readGeneration(reader)
+		// A debit's request follows the effect on its key, which has the high bits.
+		effect.request.generation = readGenerationLowBits(reader)
+		if count := len(change.Effects); count > 1 {
+			effect.request.generation += change.Effects[count-2].Balance.Generation / firstSerialGeneration * firstSerialGeneration
+		}
 	}
 }
 
@@ -231,7 +236,12 @@ func (e *FeedEffect) readKeyState(reader *wire.Reader, flags byte) {
 	if e.HasPrevious = flags&effectHadBalance != 0; e.HasPrevious {
 		e.Previous = Balance{Available: e.Balance.Available - reader.ReadInt(), Held: e.Balance.Held, Limit: e.Balance.Limit}
 	}
-	if flags&effectChangesAttributes != 0 {
+	switch {
+	case flags&effectChangesAttributes == 0:
+	case e.KeepsValue:
+		e.attributes = new(keyContents).replaceUnixExpiry(nil, reader.ReadInt()).attributes
+		reader.ReadInt()
+	default:
 		e.Previous.Held -= reader.ReadInt()
 		e.Previous.Limit -= reader.ReadInt()
 	}

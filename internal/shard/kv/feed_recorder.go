@@ -107,6 +107,11 @@ func (r *feedRecorder) recordKey(context *recordContext, kind EffectKind, key []
 		r.beginEffect(context, kind, key, contents.expiry)
 		if previous != nil && previous.hasLargeValue() && previous.sharesValue(contents) {
 			r.addFlag(effectKeepsValue)
+			// Release 0.4.0 skips these two fields, as differences in a balance that the key does not have.
+			if unixExpiry := decodeUnixExpiry(contents.attributes); unixExpiry != 0 {
+				r.addFlag(effectChangesAttributes)
+				r.encoded = append(binary.AppendVarint(r.encoded, unixExpiry), 0)
+			}
 			return
 		}
 		r.encoded = wire.AppendBytes(append(append(r.encoded, contents.computeDescriptor()), contents.attributes...), contents.value)
@@ -129,10 +134,9 @@ func (r *feedRecorder) recordKey(context *recordContext, kind EffectKind, key []
 	}
 }
 
-// sharesValue reports whether contents is a result of r.replaceExpiry, whose value must not be empty.
+// sharesValue reports whether contents is a result of r.replaceExpiry, apart from its Unix time. The value must not be empty.
 func (r *keyRecord) sharesValue(contents *keyContents) bool {
-	return len(contents.value) == len(r.value) && &contents.value[0] == &r.value[0] &&
-		contents.computeDescriptor() == r.descriptor && bytes.Equal(contents.attributes, r.getAttributes())
+	return len(contents.value) == len(r.value) && &contents.value[0] == &r.value[0] && contents.valueType == r.getValueType()
 }
 
 // beginRequestEffect is beginEffect for a request ID.
@@ -152,7 +156,7 @@ func (r *feedRecorder) recordRequest(context *recordContext, name *requestName, 
 	r.encoded = binary.AppendVarint(binary.AppendVarint(append(r.encoded, byte(stored.outcome)), stored.change), stored.remaining)
 	if stored.generation != noGeneration {
 		r.addFlag(effectHasGeneration)
-		r.encoded = appendGeneration(r.encoded, stored.generation)
+		r.encoded = stored.generation.appendLowBits(r.encoded)
 	}
 }
 

@@ -46,8 +46,10 @@ func (s *State) ListHolds(key []byte, cursor uint64, count int, visit func(*Hold
 				s.holds.isCorrupt = true
 				return false
 			}
-			visit(s.describeHold(stored))
-			count--
+			if stored.kind != kindRaise {
+				visit(s.describeHold(stored))
+				count--
+			}
 		}
 		return true
 	})

@@ -57,7 +57,7 @@ func NewSlotExport(id MoveID, exportID uint64, chunkSize int, firstChunk []byte)
 	return export, decodeChunk(firstChunk, func(record *Record) error {
 		switch record.Kind {
 		case RecordHeader:
-			export.complete[0].SourceTime = record.Time
+			export.complete[0].SourceTime, export.complete[0].LastGeneration = record.Time, record.lastGeneration
 		case recordFeedHeader:
 			export.complete[0].Position.RecordCount = record.feedHeader.endCount
 		}

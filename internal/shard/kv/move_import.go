@@ -18,6 +18,7 @@ func (s *State) openImport(step *MoveStep) (isApplied bool) {
 	t.setSlots(step.Slots, SlotImporting, 0)
 	t.Move.ExportID, t.Move.Position, t.Move.ReservedSize = step.ExportID, step.Position, step.ReservedSize
 	t.Move.TimeOffset = s.computeTimeOffset(step.SourceTime)
+	s.observeGeneration(step.LastGeneration)
 	return true
 }
 

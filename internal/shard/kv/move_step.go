@@ -38,7 +38,7 @@ const (
 	StepAdopt StepKind = iota
 	// StepBegin makes an idle shard the source of Slots. It uses Target.
 	StepBegin
-	// StepOpen makes an idle shard the target of Slots. It uses ExportID, Position, SourceTime and ReservedSize.
+	// StepOpen makes an idle shard the target of Slots. It uses ExportID, Position, SourceTime, ReservedSize and LastGeneration.
 	StepOpen
 	// StepChunk adds the records in Data, which is chunk Number of ExportID. It uses IsLast.
 	StepChunk
@@ -79,6 +79,8 @@ type MoveStep struct {
 	ReservedSize int64
 	Data         []byte
 	Target       MoveTarget
+	// LastGeneration is that of the source's snapshot. Unless it is 0, the step needs raft.FeatureVersionCorrections.
+	LastGeneration Generation
 }
 
 // AppendCommand appends the OpMoveStep of m.
@@ -86,7 +88,22 @@ func (m *MoveStep) AppendCommand(buffer []byte) []byte {
 	encoded := slot.AppendSet(wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.ID), m.Epoch), m.Slots)
 	encoded = wire.AppendBool(wire.AppendUint(wire.AppendUint(encoded, m.ExportID), m.Number), m.IsLast)
 	encoded = binary.AppendVarint(m.NextPosition.appendPosition(m.Position.appendPosition(encoded)), int64(m.SourceTime))
-	return AppendCommand(buffer, &Command{Op: OpMoveStep, Expected: m.Target.appendTarget(wire.AppendBytes(wire.AppendUint(encoded, m.ReservedSize), m.Data))})
+	encoded = m.Target.appendTarget(wire.AppendBytes(wire.AppendUint(encoded, m.ReservedSize), m.Data))
+	if m.LastGeneration != noGeneration {
+		encoded = wire.AppendUint(encoded, m.LastGeneration)
+	}
+	return AppendCommand(buffer, &Command{Op: OpMoveStep, Expected: encoded})
+}
+
+// getMoveStepVersion is GetRequiredVersion for an OpMoveStep.
+func getMoveStepVersion(encoded []byte) raft.FeatureVersion {
+	var command Command
+	if DecodeCommand(encoded, &command) == nil {
+		if step, _ := decodeMoveStep(command.Expected); step.LastGeneration != noGeneration {
+			return raft.FeatureVersionCorrections
+		}
+	}
+	return raft.FeatureVersionMoves
 }
 
 func decodeMoveStep(data []byte) (*MoveStep, error) {
@@ -96,6 +113,9 @@ func decodeMoveStep(data []byte) (*MoveStep, error) {
 		ExportID: reader.ReadUint(), Number: reader.ReadUint(), IsLast: reader.ReadBool(),
 		Position: readPosition(&reader), NextPosition: readPosition(&reader), SourceTime: raft.LogTime(reader.ReadInt()),
 		ReservedSize: readAmount(&reader), Data: reader.ReadBytes(), Target: readTarget(&reader),
+	}
+	if reader.Len() > 0 {
+		step.LastGeneration = Generation(reader.ReadUint())
 	}
 	if step.Kind < StepPurge && step.ID == 0 {
 		reader.Fail("a step of kind %d has no ID", step.Kind)

@@ -25,12 +25,13 @@ func getKeySlots(key string) slot.Set {
 // testShard applies each command as an entry of its own.
 type testShard struct {
 	*State
-	t     testingT
-	index raft.Index
+	t            testingT
+	index        raft.Index
+	shardVersion raft.FeatureVersion
 }
 
 func newTestShard(t testingT, state *State, slots slot.Set) *testShard {
-	s := &testShard{State: state, t: t}
+	s := &testShard{State: state, t: t, shardVersion: raft.FeatureVersionMoves}
 	s.checkStep(ResultOK, MoveStep{Kind: StepAdopt, ID: 1, Slots: slots})
 	return s
 }
@@ -38,7 +39,7 @@ func newTestShard(t testingT, state *State, slots slot.Set) *testShard {
 func (s *testShard) applyEncoded(encoded []byte) (result Result) {
 	checkEqual(s.t, "command fits MaxCommandSize", true, len(encoded) <= MaxCommandSize)
 	s.index++
-	s.TrackChanges(raft.Position{Term: 1, Index: s.index}, raft.FeatureVersionMoves)
+	s.TrackChanges(raft.Position{Term: 1, Index: s.index}, s.shardVersion)
 	checkNoError(s.t, s.ApplyBatch(wire.AppendBytes(newStampedBatch(s.State, DefaultFeedCapacity), encoded), &result, nil))
 	return result
 }

@@ -11,7 +11,26 @@ import (
 // Restores and the sweeps of expired records use the tables directly: they change nothing visible.
 
 // putKey creates or overwrites a key. lookup is the result of findKey for key. contents may alias the old record.
+// A key that keeps its expiry time keeps its Unix time too.
 func (s *State) putKey(lookup *keyLookup, key []byte, contents *keyContents) {
+	var unixExpiry int64
+	if contents.expiry == lookup.record.expiry {
+		unixExpiry = lookup.getUnixExpiry()
+	}
+	s.putKeyWithUnixExpiry(lookup, key, contents, unixExpiry)
+}
+
+// putKeyWithUnixExpiry is putKey for a command that sets the expiry time.
+func (s *State) putKeyWithUnixExpiry(lookup *keyLookup, key []byte, contents *keyContents, unixExpiry int64) {
+	if unixExpiry != 0 || len(contents.attributes) > 0 && lookup.getUnixExpiry() != 0 {
+		replaced := contents.replaceUnixExpiry(s.attributeBuffer[:0], unixExpiry)
+		contents = &replaced
+	}
+	s.putExactContents(lookup, key, contents)
+}
+
+// putExactContents is putKey for contents whose attributes include any Unix time.
+func (s *State) putExactContents(lookup *keyLookup, key []byte, contents *keyContents) {
 	if f := &s.feed; f.isActive() && lookup.isLive {
 		f.recorder.recordKey(&f.context, EffectPutKey, key, &lookup.record, contents)
 	} else if f.isActive() {

@@ -12,7 +12,7 @@ var operationNames = [len(operations)]string{
 	OpHashSet: "hset", OpHashSetIfAbsent: "hsetnx", OpHashDelete: "hdel", OpHashIncrBy: "hincrby", OpHashIncrByFloat: "hincrbyfloat",
 	OpGetDel: "getdel", OpGetEx: "getex", OpMSetIfAbsent: "msetnx", OpAppend: "append", OpSetRange: "setrange", OpIncrByFloat: "incrbyfloat",
 	OpSetBit: "setbit", OpSetExpired: "set", OpCopy: "copy", OpRename: "rename", OpEffects: "eval", OpStoreScript: "script", OpFlushScripts: "script",
-	OpExpireHold: "hold-expired", OpExpireKeys: "expired", OpFeedStart: "start",
+	OpExpireHold: "hold-expired", OpExpireKeys: "expired", OpFeedStart: "start", OpRaisesExtended: "raises-extended",
 	OpMoveStep: "move", OpSlotsOut: "slots-out", OpSlotsIn: "slots-in", OpSlotsReset: "slots-reset",
 }
 

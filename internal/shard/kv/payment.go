@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
@@ -42,7 +43,7 @@ type charge struct {
 //	byte    outcome*MaxAuthorizationKeys + keyIndex
 //	uint32  fingerprint, little endian
 //	        amount; with totalsFlag, Settled, Released and Held
-//	        len(numbers)*chargeCountLimit + len(charges)
+//	        len(numbers)*chargeCountLimit + len(charges), plus serialGenerationsFlag if a generation is serial
 //	        numbers, charges (see appendCharge)
 //	        payload, to the end
 type payment struct {
@@ -88,6 +89,8 @@ const (
 	chargeCountLimit  = MaxAuthorizationKeys + 1
 	maxNumberCount    = numbersPerKeyChange * MaxAuthorizationKeys
 	paymentHeaderSize = 6
+	// serialGenerationsFlag means that each generation is followed by its high bits.
+	serialGenerationsFlag = (maxNumberCount + 1) * chargeCountLimit
 )
 
 // appendPayment omits owner, the key that owns the request ID.
@@ -99,13 +102,18 @@ func appendPayment(buffer []byte, p *payment, owner []byte) []byte {
 		buffer[start] += totalsFlag
 		buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, p.Settled), p.Released), p.Held)
 	}
-	buffer = wire.AppendUint(buffer, len(p.numbers)*chargeCountLimit+len(p.charges))
+	counts := len(p.numbers)*chargeCountLimit + len(p.charges)
+	hasHighBits := slices.ContainsFunc(p.charges, func(link charge) bool { return link.generation.isSerial() })
+	if hasHighBits {
+		counts += serialGenerationsFlag
+	}
+	buffer = wire.AppendUint(buffer, counts)
 	for _, number := range p.numbers {
 		buffer = binary.AppendVarint(buffer, number)
 	}
 	previous := &charge{key: owner}
 	for index := range p.charges {
-		buffer, previous = appendCharge(buffer, &p.charges[index], previous), &p.charges[index]
+		buffer, previous = appendCharge(buffer, &p.charges[index], previous, hasHighBits), &p.charges[index]
 	}
 	return append(buffer, p.payload...)
 }
@@ -121,7 +129,7 @@ const (
 
 // appendCharge appends 1 plus the size of the key's suffix with the flags, the size of the prefix that the key shares
 // with the previous one, the suffix, and the fields that the flags announce. The owner has only the flags and those fields.
-func appendCharge(buffer []byte, current, previous *charge) []byte {
+func appendCharge(buffer []byte, current, previous *charge, hasHighBits bool) []byte {
 	prefixSize := 0
 	for prefixSize < min(len(current.key), len(previous.key)) && current.key[prefixSize] == previous.key[prefixSize] {
 		prefixSize++
@@ -138,13 +146,19 @@ func appendCharge(buffer []byte, current, previous *charge) []byte {
 	}
 	if current.generation != previous.generation {
 		buffer[flagsIndex] |= chargeHasGeneration
-		buffer = appendGeneration(buffer, current.generation)
+		if buffer = current.generation.appendLowBits(buffer); hasHighBits {
+			buffer = current.generation.appendHighBits(buffer)
+		}
 	}
 	if current.excluded != 0 {
 		buffer[flagsIndex] |= chargeHasExcluded
 		buffer = wire.AppendUint(buffer, current.excluded)
 	}
 	return buffer
+}
+
+func decodePaymentKind(firstByte byte) paymentKind {
+	return paymentKind(firstByte % totalsFlag / byte(statusCount))
 }
 
 // decodePayment decodes a value of appendPayment. Nothing aliases data.
@@ -154,20 +168,22 @@ func (p *payment) decodePayment(data, owner []byte) error {
 	if header == nil {
 		return reader.Err()
 	}
-	p.resetFields(paymentKind(header[0] % totalsFlag / byte(statusCount)))
+	p.resetFields(decodePaymentKind(header[0]))
 	p.Status, p.fingerprint = Status(header[0])%statusCount, binary.LittleEndian.Uint32(header[2:])
 	p.outcome, p.keyIndex = outcome(header[1]/MaxAuthorizationKeys), int(header[1]%MaxAuthorizationKeys)
 	p.amount = readAmount(&reader)
 	if p.Totals = p.getImpliedTotals(); header[0] >= totalsFlag {
 		p.Settled, p.Released, p.Held = readAmount(&reader), readAmount(&reader), readAmount(&reader)
 	}
-	counts := reader.ReadBounded((maxNumberCount+1)*chargeCountLimit - 1)
+	counts := reader.ReadBounded(2*serialGenerationsFlag - 1)
+	hasHighBits := counts >= serialGenerationsFlag
+	counts %= serialGenerationsFlag
 	for range counts / chargeCountLimit {
 		p.numbers = append(p.numbers, reader.ReadInt())
 	}
 	current := charge{key: owner}
 	for range counts % chargeCountLimit {
-		p.readCharge(&reader, &current)
+		p.readCharge(&reader, &current, hasHighBits)
 		p.charges = append(p.charges, current)
 	}
 	p.payload = append(p.payload, reader.ReadFixed(reader.Len())...)
@@ -191,7 +207,7 @@ func (p *payment) countRequiredNumbers() int {
 }
 
 // readCharge replaces current, the previous charge, with the next one.
-func (p *payment) readCharge(reader *wire.Reader, current *charge) {
+func (p *payment) readCharge(reader *wire.Reader, current *charge, hasHighBits bool) {
 	flags := int(reader.ReadBounded((MaxKeySize+2)*chargeFlagsLimit - 1))
 	if suffixSize := flags/chargeFlagsLimit - 1; suffixSize >= 0 {
 		prefix, start := current.key[:reader.ReadBounded(uint64(min(len(current.key), MaxKeySize-suffixSize)))], len(p.keyBuffer)
@@ -200,7 +216,9 @@ func (p *payment) readCharge(reader *wire.Reader, current *charge) {
 	}
 	current.isCount, current.excluded = flags&chargeIsCount != 0, 0
 	if flags&chargeHasGeneration != 0 {
-		current.generation = readGeneration(reader)
+		if current.generation = readGenerationLowBits(reader); hasHighBits {
+			current.generation += readGenerationHighBits(reader)
+		}
 	}
 	if flags&chargeHasExcluded != 0 {
 		current.excluded = int64(reader.ReadBounded(uint64(p.Held)))

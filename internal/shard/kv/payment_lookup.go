@@ -38,6 +38,7 @@ type storedPayment struct {
 	payment
 	requestName
 	// isOpenHold is true if the payment is in State.holds. expiry is then the deadline of the hold.
+	// With kindRaise, the payment is a cursor (maxExtendedRaiseCount).
 	isOpenHold bool
 	expiry     raft.LogTime
 }

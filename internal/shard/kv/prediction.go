@@ -27,6 +27,8 @@ type KeyCopies struct {
 	// Keys are distinct.
 	Keys [][]byte
 	time raft.LogTime
+	// lastGeneration is that of the source, and decides which fields the effects may store.
+	lastGeneration Generation
 	// records holds the zero value for a missing key.
 	records []keyRecord
 	size    int
@@ -140,6 +142,7 @@ func (p *Prediction) CopyKeys(copies *KeyCopies, now raft.LogTime) error {
 		return err
 	}
 	copies.resetRecords(now)
+	copies.lastGeneration = p.state.lastGeneration.value
 	for _, key := range copies.Keys {
 		if copies.addRecord(p.predictRecord(key, now)); copies.size > MaxKeyCopiesSize {
 			return ErrCopiesSize

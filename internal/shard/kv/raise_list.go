@@ -8,8 +8,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// maxExtendedRaiseCount bounds the work of one command. Older raises of a hold keep their expiry times.
+// maxExtendedRaiseCount bounds the work of one command. The next older raise then becomes a cursor: an entry of
+// State.holds that is due at once, and whose OpExpireHold continues the pass. Clients never see it as a hold.
 const maxExtendedRaiseCount = 1000
+
+// OpRaisesExtended occurs only in the feed, for the OpExpireHold of a cursor.
+const OpRaisesExtended Op = 68
 
 // raiseList is the payload of a raised hold: margin as a varint, then lastID. Each raise names the previous one in the key
 // of its only charge, which the tools of release 0.4.0 can decode.
@@ -49,8 +53,14 @@ func (s *State) linkRaise(raise, hold *storedPayment, delay, retention time.Dura
 // extendRaises remembers the raise id of hold, and those before it, at least until expiry.
 func (s *State) extendRaises(hold *storedPayment, id []byte, expiry raft.LogTime) {
 	var raise storedPayment
-	for range maxExtendedRaiseCount {
-		if !s.loadPayment(newRequestName(hold.owner, id), &raise) || raise.kind != kindRaise || !bytes.Equal(raise.payload, hold.id) {
+	// The pass of an earlier cursor covers the raises from that cursor on.
+	for count := 0; s.loadPayment(newRequestName(hold.owner, id), &raise) && !raise.isOpenHold; count++ {
+		if raise.kind != kindRaise || !bytes.Equal(raise.payload, hold.id) {
+			return
+		}
+		if count == maxExtendedRaiseCount {
+			raise.expiry = max(s.GetTime(), 1)
+			s.putHold(&raise)
 			return
 		}
 		raise.expiry = max(raise.expiry, expiry)
@@ -59,4 +69,24 @@ func (s *State) extendRaises(hold *storedPayment, id []byte, expiry raft.LogTime
 		}
 		id = bytes.Clone(raise.charges[0].key)
 	}
+}
+
+// continueRaiseExtension executes the OpExpireHold of cursor.
+func (s *State) continueRaiseExtension(cursor *storedPayment, command *Command) {
+	s.feed.recorder.command = &Command{Op: OpRaisesExtended, Keys: command.Keys, TargetID: command.TargetID}
+	hold := &s.raisedHold
+	found := s.loadPayment(newRequestName(cursor.owner, bytes.Clone(cursor.payload)), hold)
+	expiry := max(hold.expiry, s.GetTime()+1)
+	if hold.isOpenHold {
+		expiry = decodeRaiseList(hold.payload).computeIDExpiry(expiry, command.Retention)
+	}
+	cursor.isOpenHold, cursor.expiry = false, expiry
+	if s.changePayment(EffectEndHold, cursor); found && len(cursor.charges) > 0 {
+		s.extendRaises(hold, cursor.charges[0].key, expiry)
+	}
+}
+
+// IsRaiseCursor reports whether an EffectPutHold or an EffectEndHold concerns no hold, but the cursor of a pass over raises.
+func (e *FeedEffect) IsRaiseCursor() bool {
+	return len(e.payment) > 0 && decodePaymentKind(e.payment[0]) == kindRaise
 }

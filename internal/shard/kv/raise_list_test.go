@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +60,87 @@ func TestPostponingRaisesRewriteABoundedNumberOfRecords(t *testing.T) {
 	previousCount := state.GetChangedIDCount()
 	require.Less(t, previousCount, int64(3*raiseCount))
 	raiseHold("last", 3*holdDuration)
-	require.EqualValues(t, maxExtendedRaiseCount+2, state.GetChangedIDCount()-previousCount)
+	require.EqualValues(t, maxExtendedRaiseCount+3, state.GetChangedIDCount()-previousCount, "those, the cursor, the raise and the hold")
+}
+
+// runExpiryPasses makes the passes of a leader until no hold is due, and checks the work of each command.
+func runExpiryPasses(t *testing.T, shard *testShard) {
+	for commands := []*Command{nil}; len(commands) > 0; {
+		commands = commands[:0]
+		for shard.VisitDueHolds(shard.GetTime(), func(key, id []byte, _ raft.LogTime) {
+			commands = append(commands, &Command{Op: OpExpireHold, Keys: [][]byte{bytes.Clone(key)}, TargetID: bytes.Clone(id), Retention: time.Hour})
+		}) {
+		}
+		for _, command := range commands {
+			previousCount := shard.GetChangedIDCount()
+			shard.runCommand(command)
+			require.LessOrEqual(t, shard.GetChangedIDCount()-previousCount, int64(maxExtendedRaiseCount+2))
+		}
+	}
+}
+
+func TestEveryRaiseOfALongListOutlastsAPostponement(t *testing.T) {
+	const raiseCount, cursorIndex = 3*maxExtendedRaiseCount + 10, 2*maxExtendedRaiseCount + 9
+	for _, event := range []string{"none", "void of the cursor", "second postponement", "restart", "move", "capture"} {
+		t.Run(event, func(t *testing.T) {
+			move, hold := newCorrectedMove(t), newHold(0, "hotel")
+			shard := move.source
+			shard.AdvanceTime(1)
+			shard.runCommand(hold)
+			newRaise := func(id string, target *Command, ttl time.Duration) *Command {
+				raise := newHold(0, id)
+				raise.TargetID, raise.TTL, raise.Amount = target.RequestID, ttl, 1
+				return raise
+			}
+			var raises []*Command
+			for index := range raiseCount {
+				raises = append(raises, newRaise(fmt.Sprint("night-", index, "-raise"), hold, 0))
+				shard.runCommand(raises[index])
+			}
+			shard.runCommand(newRaise("postponement", hold, 100*holdDuration))
+
+			cursor := raises[cursorIndex]
+			require.Equal(t, 2, shard.CountHolds())
+			require.True(t, shard.runCommand(cursor).IsApproved, "a repeat")
+			require.Equal(t, ResultNoHold, shard.runCommand(newRaise("of the cursor", cursor, 0)).Kind)
+			require.Equal(t, ResultNoHold, shard.runCommand(newSettlement(OpCapture, cursor)).Kind)
+			shard.ListHolds(hold.Keys[0], 0, 10, func(listed *Hold) { require.Equal(t, hold.RequestID, listed.ID) })
+			require.NoError(t, DecodeSnapshotChunk(slices.Concat(takeSnapshot(shard.State)...), func(record Record) error {
+				holds, err := record.ListHolds()
+				require.False(t, slices.ContainsFunc(holds, func(listed Hold) bool { return !bytes.Equal(listed.ID, hold.RequestID) }))
+				return err
+			}))
+			lastTime, expectedRelease := 100*holdDuration-time.Minute, int64(1)
+			switch event {
+			case "void of the cursor":
+				require.EqualValues(t, 1, shard.runCommand(newSettlement(OpVoid, cursor)).Payment.Released)
+				raises = slices.Delete(raises, cursorIndex, cursorIndex+1)
+			case "second postponement":
+				shard.runCommand(newRaise("another postponement", hold, 500*holdDuration))
+				lastTime = 500*holdDuration - time.Minute
+			case "restart":
+				shard.State = restoreState(t, 3, takeSnapshot(shard.State))
+				t.Cleanup(shard.Close)
+			case "move":
+				move.copySlots(everySlot)
+				move.transferOwnership()
+				shard = move.target
+			case "capture":
+				shard.runCommand(newSettlement(OpCapture, hold))
+				expectedRelease = 0
+			}
+			shard.AdvanceTime(shard.GetTime() + raft.LogTime(time.Second))
+			runExpiryPasses(t, shard)
+			require.EqualValues(t, expectedRelease, shard.CountHolds())
+			shard.AdvanceTime(raft.LogTime(lastTime))
+			for _, raise := range raises {
+				require.Equal(t, StatusApproved, getStatus(shard.State, raise), "%s", raise.RequestID)
+				require.Equal(t, expectedRelease, shard.runCommand(newSettlement(OpVoid, raise)).Payment.Released, "%s", raise.RequestID)
+			}
+			shard.AdvanceTime(raft.LogTime(600 * holdDuration))
+			runExpiryPasses(t, shard)
+			shard.AdvanceTime(raft.LogTime(1100 * holdDuration))
+			require.Zero(t, shard.CountRequestIDs())
+		})
+	}
 }

@@ -37,7 +37,7 @@ const (
 //	uint64  expiry time, little endian, if any
 //	attributes, key, value
 //
-// The attributes of a string are those of a balance (balance.go). A record without a descriptor is encoded as in release 0.1.0.
+// The attributes are those of a balance (balance.go) and a Unix time (unix_expiry.go). A record without a descriptor is encoded as in release 0.1.0.
 type keyRecord struct {
 	key, value []byte
 	expiry     raft.LogTime

@@ -49,7 +49,7 @@ func (s *State) executeCopy(command *Command) Result {
 	if balance, _ := source.readBalance(); len(contents.attributes) > 0 {
 		contents.attributes = (&Balance{Limit: balance.Limit}).appendAttributes(nil)
 	}
-	if s.putKey(&target, command.Keys[1], contents); command.Op == OpRename {
+	if s.putKeyWithUnixExpiry(&target, command.Keys[1], contents, source.getUnixExpiry()); command.Op == OpRename {
 		source = s.keys.findKey(command.Keys[0])
 		s.deleteKey(&source)
 	}

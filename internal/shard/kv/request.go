@@ -59,7 +59,8 @@ func (o outcome) isApproval() bool { return o == outcomeApproved || o == outcome
 //
 //	[16]byte       digest
 //	uint16         slot*outcomeCount + outcome, little endian
-//	byte, uint32   0, which is no valid change, and the generation, if there is one
+//	byte, uint32   0, which is no valid change, and the low bits of the generation, if there is one
+//	byte, varint   0 and the high bits of the generation, if it is serial
 //	zigzag varint  change
 //	zigzag varint  remaining
 type request struct {
@@ -76,7 +77,7 @@ type request struct {
 
 const (
 	requestPrefixSize = len(requestDigest{}) + 2
-	maxRequestSize    = requestPrefixSize + 1 + generationSize + 2*binary.MaxVarintLen64
+	maxRequestSize    = requestPrefixSize + 2 + generationSize + binary.MaxVarintLen32 + 2*binary.MaxVarintLen64
 )
 
 func hasGeneration(encoded []byte) bool {
@@ -87,7 +88,10 @@ func appendRequest(buffer []byte, r *request) []byte {
 	buffer = append(buffer, r.digest[:]...)
 	buffer = binary.LittleEndian.AppendUint16(buffer, r.slot*uint16(outcomeCount)+uint16(r.outcome))
 	if r.generation != noGeneration {
-		buffer = appendGeneration(append(buffer, 0), r.generation)
+		buffer = r.generation.appendLowBits(append(buffer, 0))
+	}
+	if r.generation.isSerial() {
+		buffer = r.generation.appendHighBits(append(buffer, 0))
 	}
 	return binary.AppendVarint(binary.AppendVarint(buffer, r.change), r.remaining)
 }
@@ -103,6 +107,13 @@ func (r *request) decodeRequest(data []byte) (encoded []byte) {
 	}
 	if r.generation = noGeneration; prefixSize > requestPrefixSize {
 		r.generation = Generation(binary.LittleEndian.Uint32(data[prefixSize-generationSize:]))
+		if len(data) > prefixSize && data[prefixSize] == 0 {
+			highBits, size := binary.Uvarint(data[prefixSize+1:])
+			if size <= 0 || size > binary.MaxVarintLen32 {
+				return nil
+			}
+			r.generation, prefixSize = r.generation+Generation(highBits)*firstSerialGeneration, prefixSize+1+size
+		}
 	}
 	change, changeSize := binary.Varint(data[prefixSize:])
 	if changeSize <= 0 {

@@ -55,10 +55,13 @@ func decodeChunk(chunk []byte, visit func(*Record) error) error {
 func readElement(reader *wire.Reader, unread []byte, record *Record) (count int) {
 	switch record.Kind {
 	case RecordHeader:
-		if version := reader.ReadUint(); version != baseSnapshotVersion && version != snapshotVersion {
-			reader.Fail("snapshot version %d is not one of the supported versions %d and %d", version, baseSnapshotVersion, snapshotVersion)
+		version := reader.ReadUint()
+		if version != baseSnapshotVersion && version != snapshotVersion && version != extendedSnapshotVersion {
+			reader.Fail("snapshot version %d is not one of the supported versions %d, %d and %d", version, baseSnapshotVersion, snapshotVersion, extendedSnapshotVersion)
 		}
-		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
+		if record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64)); version == extendedSnapshotVersion {
+			record.lastGeneration = Generation(reader.ReadUint())
+		}
 	case RecordKey, RecordHolds, RecordPayment, recordExpiredKey:
 		record.readTableRecord(reader, unread)
 	case RecordRequest:
@@ -97,6 +100,7 @@ func (s *State) restoreRecord(record *Record) error {
 	switch record.Kind {
 	case RecordHeader:
 		s.AdvanceTime(record.Time)
+		s.observeGeneration(record.lastGeneration)
 		for _, table := range s.listTables() {
 			table.index.deferEntries()
 		}
@@ -173,11 +177,13 @@ func describeDuplicate(itemName string, hashSlot int) error {
 	return fmt.Errorf("%w: a %s of slot %d occurs twice", wire.ErrMalformed, itemName, hashSlot)
 }
 
-// AddRecord adds a decoded record, which may come from the snapshot of another shard,
-// and ignores headers and trailers. record.Time must be on the log clock of s. Requests should be added
+// AddRecord adds a decoded record, which may come from the snapshot of another shard. The header of each
+// snapshot must be added too, and a trailer is ignored. record.Time must be on the log clock of s. Requests should be added
 // in order of expiry, because each decrease of the expiry time may need another queue.
 func (s *State) AddRecord(record *Record) error {
 	switch record.Kind {
+	case RecordHeader:
+		s.observeGeneration(record.lastGeneration)
 	case RecordKey, RecordHolds, RecordPayment:
 		table := s.getTable(record.Kind)
 		lookup := table.findKey(record.stored.key)

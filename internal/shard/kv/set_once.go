@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+
 // numbersPerBalance is the number of integers that the reply to SETLIMIT stores.
 const numbersPerBalance = 3
 
@@ -12,7 +14,7 @@ func (s *State) setLimit(command *Command) {
 	switch balance, found := lookup.readBalance(); {
 	case found == outcomeNotInteger:
 		current.outcome = found
-	case !balance.changeLimit(command.Amount):
+	case !s.acceptsLimitChange(balance.Limit, command.Amount) || !balance.changeLimit(command.Amount):
 		current.outcome = outcomeOverflow
 	default:
 		_, expiry := lookup.getVisible()
@@ -24,6 +26,12 @@ func (s *State) setLimit(command *Command) {
 		current.Status, current.numbers = StatusApproved, append(current.numbers, balance.Limit, balance.Held, balance.Available)
 	}
 	s.putPayment(current, command.Retention)
+}
+
+// acceptsLimitChange is false where release 0.4.0 reports an overflow although the result may fit.
+func (s *State) acceptsLimitChange(oldLimit, newLimit int64) bool {
+	_, isValid := subtractIntegers(newLimit, oldLimit)
+	return isValid || s.version >= raft.FeatureVersionCorrections
 }
 
 func (s *State) describeLimit(*Command) Result {

@@ -33,7 +33,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 	snapshot := &Snapshot{
 		state:    s,
 		requests: requestSnapshot{table: &s.requests},
-		header:   wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value),
+		header:   s.encodeSnapshotHeader(),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
 	snapshot.header = s.scripts.appendElements(s.changes.appendElement(s.beginFeedSnapshot(s.slots.appendElement(snapshot.header))))
@@ -49,8 +49,20 @@ func (s *State) BeginSnapshot() *Snapshot {
 	return snapshot
 }
 
+func (s *State) encodeSnapshotHeader() []byte {
+	header := wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value)
+	if s.hasExtendedRecords() {
+		s.keys.isCorrupt = s.keys.isCorrupt || !s.lastGeneration.isIntact()
+		header = wire.AppendUint(header, s.lastGeneration.value)
+	}
+	return header
+}
+
 // selectSnapshotVersion returns the oldest version that can hold s, because members of release 0.3.0 may receive the snapshot.
 func (s *State) selectSnapshotVersion() byte {
+	if s.hasExtendedRecords() {
+		return extendedSnapshotVersion
+	}
 	if s.IsTrackingChanges() || s.feed.isActive() || s.keys.descriptorCount > 0 || s.hasPayments() || s.requests.hasGenerations {
 		return snapshotVersion
 	}

@@ -11,6 +11,8 @@ const (
 	// baseSnapshotVersion has only keys without a descriptor and requests without a generation. Release 0.3.0 reads no other.
 	baseSnapshotVersion = 1
 	snapshotVersion     = 3
+	// extendedSnapshotVersion is that of a state with hasExtendedRecords. Release 0.4.0 does not read it.
+	extendedSnapshotVersion = 4
 )
 
 // RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any feed, change log and scripts, the keys, the holds and
@@ -19,7 +21,7 @@ type RecordKind uint8
 
 // The values are part of the snapshot format.
 const (
-	// RecordHeader is followed by the version and the log time, as varints.
+	// RecordHeader is followed by the version, the log time and, in extendedSnapshotVersion, State.lastGeneration, as varints.
 	RecordHeader RecordKind = iota + 1
 	// RecordKey is followed by a keyRecord.
 	RecordKey
@@ -51,7 +53,8 @@ type Record struct {
 	// the same clock, or 0 for none. The deadlines in a RecordHolds are relative to it.
 	Time raft.LogTime
 
-	request request
+	lastGeneration Generation
+	request        request
 	// stored is set for each of tableKinds. For a RecordRequest, only its encoded is. It aliases the chunk.
 	stored     keyRecord
 	holdCount  int
@@ -95,11 +98,14 @@ func (r *Record) ListHolds() ([]Hold, error) {
 		return nil, nil
 	}
 	entries, err := appendHoldEntries(nil, &keyRecord{value: r.stored.value, expiry: r.Time})
-	holds := make([]Hold, len(entries))
+	holds := make([]Hold, 0, len(entries))
 	for index := 0; index < len(entries) && err == nil; index++ {
 		var stored storedPayment
 		stored.id, err = entries[index].id.unpackID(new([uuidTextSize]byte)), stored.decodeHold(r.Key, &entries[index])
-		stored.convertToHold(&holds[index], func(int) bool { return true })
+		if stored.kind != kindRaise {
+			holds = append(holds, Hold{})
+			stored.convertToHold(&holds[len(holds)-1], func(int) bool { return true })
+		}
 	}
 	return holds, err
 }

@@ -37,6 +37,8 @@ type State struct {
 	scripts  scriptStore
 	// version is the feature version of the entry that is being applied.
 	version raft.FeatureVersion
+	// lastGeneration is at least every serial Generation in the records. It is replicated, but not covered by GetHash.
+	lastGeneration mirrored[Generation]
 	// slots is nil until the shard takes part in a move.
 	slots *slotTable
 	// conflictCount is the number of times that OpEffects has returned Conflict.
@@ -50,9 +52,10 @@ type State struct {
 	observer       TransactionObserver
 
 	// These are reused by each ApplyCommand.
-	command       Command
-	previousValue []byte
-	encoding      []byte
+	command         Command
+	previousValue   []byte
+	encoding        []byte
+	attributeBuffer [attributeSizeLimit]byte
 	// current belongs to the request ID of the command, and target to its TargetID. Reads use only target.
 	current, target, raisedHold storedPayment
 	updates                     []balanceUpdate

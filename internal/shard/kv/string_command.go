@@ -86,7 +86,7 @@ func (s *State) executeGetEx(command *Command) Result {
 		expiry = s.computeKeyExpiry(command.TTL)
 	}
 	if result.Kind == ResultBulk && !command.KeepsTTL && (expiry != noExpiry || lookup.record.expiry != noExpiry) {
-		s.putKey(&lookup, command.Keys[0], lookup.record.replaceExpiry(expiry))
+		s.putKeyWithUnixExpiry(&lookup, command.Keys[0], lookup.record.replaceExpiry(expiry), s.selectUnixExpiry(command))
 	}
 	return result
 }

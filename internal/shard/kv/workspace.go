@@ -26,6 +26,7 @@ func (w *Workspace) LoadKeys(copies *KeyCopies) {
 	w.copies = copies
 	w.state.keys.now.setValue(copies.time)
 	w.state.TrackChanges(raft.Position{Term: 1, Index: 1}, raft.NewestFeatureVersion)
+	w.state.lastGeneration.setValue(copies.lastGeneration)
 	w.storeRecords(copies)
 	for index := range copies.records {
 		balance, _ := copies.records[index].decodeBalance()
