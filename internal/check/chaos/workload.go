@@ -30,6 +30,8 @@ const (
 	// initialBalance runs out shortly before a generation ends, so that some debits are declined.
 	initialBalance = 1000
 	maxDebitAmount = 9
+	// One of this many debits exceeds initialBalance, so that a short or slow run has declines too.
+	excessiveDebitInterval = 10
 	// recentDebitCount debits of each shard are candidates for a repetition.
 	recentDebitCount        = 64
 	defaultFinalReadTimeout = 2 * time.Minute
@@ -70,6 +72,7 @@ type shardWorkload struct {
 	mutex                    sync.Mutex
 	generation               int
 	writeCount, unknownCount int
+	debitCount               int
 	isAccountCreated         bool
 	recentDebits             []history.Operation
 	// finalDebits are repeated at the end: the first debit of each generation, and those with an unknown outcome.
@@ -219,6 +222,9 @@ func (w *shardWorkload) drawOperation(random *rand.Rand) (operation history.Oper
 		operation = w.recentDebits[random.IntN(len(w.recentDebits))]
 	default:
 		operation = history.Operation{Command: history.Debit, Key: account, Argument: 1 + random.Int64N(maxDebitAmount), RequestID: strconv.FormatInt(sequence, 10)}
+		if w.debitCount++; w.debitCount%excessiveDebitInterval == 1 {
+			operation.Argument += initialBalance
+		}
 		operation.Start = now
 		w.recentDebits = append(w.recentDebits[max(0, len(w.recentDebits)+1-recentDebitCount):], operation)
 	}
