@@ -34,7 +34,6 @@ var knownIssues = []knownIssue{
 	{script: "survivor_returns_after_undo", variant: "default"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
-	{script: "keyless_check_misses_old_moves", variant: "default", isRace: true},
 	{script: "abandoned_pipeline_executes_after_outage", variant: "default", isRace: true},
 
 	{script: "go_redis_watch_aborts_next_transaction", variant: "default"},

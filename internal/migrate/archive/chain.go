@@ -17,6 +17,7 @@ type chain struct {
 	firstSegment, lastSegment uint64
 	completeTime              Time
 	releases                  []release
+	interruptions             interruptions
 	// hasEnded is true once no further segment can continue it. err is set if damage is the cause.
 	hasEnded bool
 	err      error
@@ -42,8 +43,10 @@ type lineage struct {
 	spans []span
 	// The slots can be restored from the time of the base to completeTime.
 	completeTime Time
-	hasEnded     bool
-	err          error
+	// unproven holds the exceptions, in order.
+	unproven []Interval
+	hasEnded bool
+	err      error
 }
 
 // chainIndex follows bases through the headers of the segments. It alone decides which times can be restored.
@@ -81,6 +84,7 @@ func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
 				x.activations[event.moveID] = span{chain: c, first: event.number}
 			}
 		}
+		c.interruptions.addSection(next, c.completeTime)
 		c.end, c.lastSegment, c.completeTime = next.end, s.number, cmp.Or(next.completeTime, c.completeTime)
 	}
 	for _, chains := range x.chains {
@@ -155,6 +159,7 @@ func (x *chainIndex) followSpan(l lineage, current span, enteringID kv.MoveID) (
 	if len(l.slots) == 0 {
 		return lineages
 	}
+	l.unproven = current.interruptions.listUnproven(max(l.base.time, l.completeTime), l.base.header.describesMoves)
 	l.spans, l.completeTime, l.hasEnded, l.err = append(slices.Clip(l.spans), current), max(l.completeTime, current.completeTime), current.hasEnded, current.err
 	return append(lineages, l)
 }

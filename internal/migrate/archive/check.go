@@ -23,7 +23,7 @@ type Report struct {
 	BaseCount, SegmentCount int
 	// Restorable is in order of time.
 	Restorable []Interval
-	// Problems describes the objects that are damaged or missing.
+	// Problems describes the objects that are damaged or missing, or that need Identities.
 	Problems []error
 }
 
@@ -72,10 +72,13 @@ func (a *Archive) checkListedObjects(ctx context.Context, ids []baseID) (*Report
 		}
 	}
 	numbers = numbers[unneededCount:]
-	chains := newChainIndex(report.Source)
+	chains, unmoved := newChainIndex(report.Source), findUnmovedChains(bases, failures)
 	for s := range a.readSegments(ctx, first, numbers, a.verifyPayload) {
 		if err := context.Cause(ctx); err != nil {
 			return nil, err
+		}
+		if s.err == nil {
+			s.err = unmoved.checkSegment(s, a.Identities)
 		}
 		report.addProblem(s.err)
 		chains.addSegment(s, nil)
@@ -86,7 +89,9 @@ func (a *Archive) checkListedObjects(ctx context.Context, ids []baseID) (*Report
 		// A restore stops at a base whose slots are unknown, so it counts as having all of them.
 		lineages := []lineage{{base: b, slots: slot.NewFullSet(), err: failures[index]}}
 		if b.header != nil {
-			lineages[0].slots, lineages[0].err = b.header.slots, cmp.Or(failures[index], b.header.checkSource(report.Source))
+			if lineages[0].err = unmoved.checkBase(b, a.Identities); lineages[0].err == nil {
+				lineages[0].slots, lineages[0].err = b.header.slots, cmp.Or(failures[index], b.header.checkSource(report.Source))
+			}
 		}
 		if lineages[0].err == nil {
 			lineages = chains.followBase(b, b.header.slots)
@@ -124,7 +129,7 @@ func addLineage(groups []slotGroup, l lineage) []slotGroup {
 			groups = append(groups, slotGroup{rest, slices.Clone(group.intervals), group.limit})
 		}
 		if last := min(l.completeTime, group.limit); last >= l.base.time {
-			group.intervals = append(group.intervals, Interval{l.base.time, last})
+			group.intervals = append(group.intervals, intersectIntervals([]Interval{{l.base.time, last}}, complementIntervals(l.unproven))...)
 		}
 		groups[index] = slotGroup{group.slots.ComputeIntersection(l.slots), group.intervals, min(group.limit, l.base.time-1)}
 	}
@@ -163,6 +168,15 @@ func mergeIntervals(intervals []Interval) (merged []Interval) {
 		}
 	}
 	return merged
+}
+
+// complementIntervals takes disjoint intervals in order, and returns the times that they exclude.
+func complementIntervals(intervals []Interval) (rest []Interval) {
+	first := Time(0)
+	for _, excluded := range intervals {
+		rest, first = append(rest, Interval{first, excluded.First - 1}), excluded.Last+1
+	}
+	return append(rest, Interval{first, math.MaxInt64})
 }
 
 func intersectIntervals(a, b []Interval) (common []Interval) {

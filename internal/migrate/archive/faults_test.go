@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/sys/objectstore"
 )
@@ -364,4 +365,24 @@ func TestEmptyShardWithAReusedNumberGetsOneBase(t *testing.T) {
 	h.storeBases(0)
 	_, isDue := h.writer.planBase(0, 0)
 	require.False(t, isDue)
+}
+
+// The request ID and the charge of a debit are in one record, so no restored time has one without the other.
+func TestDebitThatIsRetriedAfterARestoreIsChargedOnce(t *testing.T) {
+	h, key := newHarness(t), []byte("a")
+	debit := &kv.Command{Op: kv.OpDebit, Keys: [][]byte{key}, Amount: 30, RequestID: []byte("d"), Retention: time.Hour}
+	h.setValue("a", "100")
+	h.synchronizeArchive(0)
+	firstTime := h.now
+	h.applyCommand(debit)
+	h.synchronizeArchive(0)
+	for target := firstTime; target <= h.now; target++ {
+		h.visitRestored(target, func(shard int, state *kv.State) {
+			if shard == testSlotMap.FindKeyShard(key) {
+				require.NoError(t, state.ApplyBatch(wire.AppendBytes(nil, kv.AppendCommand(nil, debit)), new(kv.Result), nil))
+				balance, _ := state.GetValue(key)
+				require.Equal(t, "70", string(balance), "time %v", target)
+			}
+		})
+	}
 }

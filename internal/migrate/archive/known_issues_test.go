@@ -12,7 +12,7 @@ import (
 
 // These tests assert that a bug of docs/known-issues.md still shows. Remove each with its row.
 
-func TestKnownIssueArchiveOfRelease040HidesTheGapOfAShardRestore(t *testing.T) {
+func TestKnownIssueArchiveOfRelease040HidesAShardRestoreWithinTwoSeconds(t *testing.T) {
 	h, restored := newHarness(t), newHarness(t)
 	h.omitsLogTime = true
 	h.setValue("a", "100")

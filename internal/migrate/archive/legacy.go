@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"io"
 	"time"
 
@@ -51,6 +52,40 @@ func (u uptime) estimateLogTime(state *kv.State, idle Interval) raft.LogTime {
 
 func (h *header) canCorrect(identities []age.Identity) bool {
 	return !h.describesMoves && (!h.isEncrypted || len(identities) > 0)
+}
+
+var errMovesEncrypted = errors.New("the times that depend on encrypted objects of release 0.4.0 are not listed, because only their contents show slot moves: pass --decryption-key-file")
+
+// unmovedChains maps the ID of a chain to a segment before which it has no move. A shard keeps its slot table from its first move on, so a base without one proves that.
+type unmovedChains map[uint64]uint64
+
+// findUnmovedChains takes the error of each base.
+func findUnmovedChains(bases []base, failures []error) unmovedChains {
+	unmoved := unmovedChains{}
+	for index, b := range bases {
+		if failures[index] == nil && b.header.describesMoves && b.header.shardCount > 0 {
+			unmoved[b.chainID] = max(unmoved[b.chainID], b.firstSegment)
+		}
+	}
+	return unmoved
+}
+
+// checkBase fails if the slots of b may differ from those in its header.
+func (u unmovedChains) checkBase(b *base, identities []age.Identity) error {
+	if !b.header.describesMoves && !b.header.canCorrect(identities) && b.firstSegment >= u[b.chainID] {
+		return errMovesEncrypted
+	}
+	return nil
+}
+
+// checkSegment fails if the records of s may hold a move that its header omits.
+func (u unmovedChains) checkSegment(s segment, identities []age.Identity) error {
+	for _, part := range s.sections {
+		if !s.describesMoves && !s.canCorrect(identities) && part.start != part.end && s.number >= u[part.chainID] {
+			return errMovesEncrypted
+		}
+	}
+	return nil
 }
 
 // correctEvents follows readSections.

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -88,4 +90,121 @@ func TestLifetimesElapseWhileAShardOfRelease040Answers(t *testing.T) {
 	// The shard answers without a leader. The key must stay, because it has no record of an expiry.
 	archiveSeconds(100, 1000)
 	requireTTL(0)
+}
+
+// removeMoveMarks gives every stored object the header of release 0.4.0.
+func (h *harness) removeMoveMarks() {
+	for name, data := range h.store.Range {
+		stored, payload, err := readHeader(bytes.NewReader(data.([]byte)))
+		require.NoError(h.t, err)
+		payload, err = stored.decryptPayload(payload, h.Identities)
+		require.NoError(h.t, err)
+		var rewritten bytes.Buffer
+		stored.describesMoves = false
+		require.NoError(h.t, writeObject(&rewritten, *stored, payload, h.Recipients))
+		h.store.Store(name, rewritten.Bytes())
+	}
+}
+
+func TestCheckWithoutTheKeyListsOnlyTimesThatNoEncryptedMoveCanAffect(t *testing.T) {
+	h := newHarness(t)
+	h.enableEncryption()
+	h.writeSample()
+	h.removeMoveMarks()
+	keyless := Archive{Store: h.Store}
+	report, err := keyless.CheckObjects(h.ctx)
+	require.NoError(t, err)
+	require.Empty(t, report.Restorable)
+	require.Equal(t, []error{errMovesEncrypted}, report.Problems)
+	require.Len(t, h.listRestorable(), 1)
+
+	// The bases of an upgraded archiver have no slot table, which excludes earlier moves.
+	h.restartWriter()
+	h.synchronizeArchive(0)
+	report, err = keyless.CheckObjects(h.ctx)
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
+	require.Equal(t, h.listRestorable(), report.Restorable)
+
+	// An archiver of release 0.4.0 continues the chains.
+	lastProvenTime, current := h.now, map[any]any{}
+	for name, data := range h.store.Range {
+		current[name] = data
+	}
+	h.setValue("b", "1")
+	h.synchronizeArchive(0)
+	h.removeMoveMarks()
+	for name, data := range current {
+		h.store.Store(name, data)
+	}
+	report, err = keyless.CheckObjects(h.ctx)
+	require.NoError(t, err)
+	require.Equal(t, []error{errMovesEncrypted}, report.Problems)
+	require.Equal(t, []Interval{{h.listRestorable()[0].First, lastProvenTime}}, report.Restorable)
+}
+
+// Each case loses a write of "a" while the writer is stopped, and continues the feed at the writer's cursor.
+func TestArchiveOfRelease040RefusesTheTimesThatAShardRestoreMayHaveDropped(t *testing.T) {
+	for _, test := range []struct{ isFeedEmpty, hasUnreadRecord, isUpgraded, hasLaterWrite bool }{
+		{}, {hasLaterWrite: true}, {isUpgraded: true}, {hasUnreadRecord: true}, {isFeedEmpty: true}, {isFeedEmpty: true, hasLaterWrite: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			h, restored := newHarness(t), newHarness(t)
+			h.omitsLogTime = true
+			setBoth := func(value string) {
+				restored.now = h.now
+				h.setValue("a", value)
+				restored.setValue("a", value)
+			}
+			if !test.isFeedEmpty {
+				setBoth("100")
+			}
+			h.synchronizeArchive(0)
+			readTime, readHashes := h.now, h.getHashes()
+			if test.hasUnreadRecord {
+				setBoth("90")
+			}
+			h.setValue("a", "40")
+			lostTime := h.now + 1
+
+			h.states, h.epochKey, h.omitsLogTime = restored.states, h.epochKey+1, !test.isUpgraded
+			h.restartWriter()
+			h.advanceTime(maxReadInterval)
+			h.synchronizeArchive(0)
+			resumeTime, resumeHashes := h.now, h.getHashes()
+			if test.hasLaterWrite {
+				h.setValue("a", "70")
+				h.synchronizeArchive(0)
+			}
+
+			_, err := h.restoreHashes(lostTime)
+			require.ErrorContains(t, err, "may have a gap")
+			_, err = h.SelectInterval(h.ctx, Interval{readTime, resumeTime}, "")
+			require.ErrorContains(t, err, "may have a gap")
+			h.requireRestored(readTime, readHashes)
+			h.requireRestored(resumeTime, resumeHashes)
+			restorable := h.listRestorable()
+			require.Equal(t, []Time{readTime, resumeTime}, []Time{restorable[0].Last, restorable[1].First})
+		})
+	}
+}
+
+func TestLaterRecordOfRelease040ProvesThatAnInterruptionHasNoGap(t *testing.T) {
+	h := newHarness(t)
+	h.omitsLogTime = true
+	writeBothShards := func() {
+		h.setValue("a", h.now.String())
+		h.setValue("b", h.now.String())
+	}
+	writeBothShards()
+	h.synchronizeArchive(0)
+	writeBothShards()
+	unreadTime, unreadHashes := h.now, h.getHashes()
+	h.advanceTime(60_000)
+	h.synchronizeArchive(0)
+	h.synchronizeArchive(0)
+	writeBothShards()
+	h.synchronizeArchive(0)
+	h.requireRestored(unreadTime, unreadHashes)
+	require.Len(t, h.listRestorable(), 1)
 }

@@ -36,10 +36,10 @@ func (a *Archive) SelectInterval(ctx context.Context, interval Interval, workDir
 	s := &Selection{archive: a, target: interval.Last, CompleteTime: interval.Last, spools: map[*chain]*spool{}, logTimes: map[*chain]raft.LogTime{}, uptimes: map[*chain]uptime{}}
 	roots, err := s.selectBases(ctx, interval.First)
 	if err == nil {
-		err = s.spoolSegments(ctx, roots, workDirectory)
+		err = s.spoolSegments(ctx, roots, interval, workDirectory)
 	}
 	for _, part := range s.parts {
-		err = cmp.Or(err, part.checkCompleteness(s.target))
+		err = cmp.Or(err, part.checkCompleteness(s.target), part.checkInterruptions(interval))
 		s.CompleteTime = min(s.CompleteTime, part.completeTime)
 	}
 	if err != nil {
@@ -90,7 +90,7 @@ func (s *Selection) selectBases(ctx context.Context, limit Time) (roots []lineag
 	return nil, fmt.Errorf("the slots %v have no base backup up to the time %v that an archived feed follows", missing, limit)
 }
 
-func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, workDirectory string) error {
+func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, interval Interval, workDirectory string) error {
 	firstSegments, first := map[uint64]uint64{}, roots[0].base.firstSegment // The map is by chain ID.
 	for _, root := range roots {
 		id, number := root.base.chainID, root.base.firstSegment
@@ -129,7 +129,10 @@ func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, workDire
 		if next.err == nil && next.time < s.target {
 			continue
 		}
-		if s.followRoots(roots); !slices.ContainsFunc(s.parts, func(l lineage) bool { return !l.hasEnded && l.completeTime < s.target }) {
+		needsNext := func(l lineage) bool {
+			return !l.hasEnded && (l.completeTime < s.target || l.checkInterruptions(interval) != nil)
+		}
+		if s.followRoots(roots); !slices.ContainsFunc(s.parts, needsNext) {
 			break
 		}
 	}
