@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -16,9 +17,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/migrate/archive"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/sys/objectstore"
 )
 
 // keysOfShards has a key in each of three shards.
@@ -53,11 +56,43 @@ func (c *cluster) requireTwinReplies(twin *redis.Client) {
 
 func startTwin(t *testing.T, shardCount int) (*testcluster.Cluster, *redis.Client) {
 	twin := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, ReplicaCount: 1})
+	gateway := dialTwin(t, twin)
+	executeCommands(t, gateway, "SETLIMIT KEY 1000 limit-KEY")
+	return twin, gateway
+}
+
+func dialTwin(t *testing.T, twin *testcluster.Cluster) *redis.Client {
 	address, _ := twin.Topology.FindGatewayAddress("m1")
 	gateway := redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: -1})
 	t.Cleanup(func() { gateway.Close() })
-	executeCommands(t, gateway, "SETLIMIT KEY 1000 limit-KEY")
-	return twin, gateway
+	return gateway
+}
+
+func createBackup(t *testing.T, twin *testcluster.Cluster) *backup.Backup {
+	directory := t.TempDir()
+	testcluster.RequireSuccess(t, "backup", "--data-dir", string(twin.Directory), "--output", directory)
+	source, err := backup.OpenBackup(t.Context(), directory)
+	require.NoError(t, err)
+	return source
+}
+
+// replayArchive writes to twin after its bases, so that the result depends on the archived feed.
+func replayArchive(t *testing.T, twin *testcluster.Cluster) *backup.Backup {
+	location := t.TempDir()
+	archiver := testcluster.StartCommand(t, "archive", "--data-dir", string(twin.Directory), "--archive", location)
+	testcluster.WaitForOutput(t, archiver, "the archive is current")
+	executeCommands(t, dialTwin(t, twin), "DEBIT KEY 50 archived-KEY")
+	target, stored := archive.Time(time.Now().UnixMilli()+1), archive.Archive{Store: objectstore.Directory(location)}
+	var selection *archive.Selection
+	testcluster.WaitUntil(t, func() (err error) {
+		selection, err = stored.SelectInterval(t.Context(), archive.Interval{First: target, Last: target}, location)
+		return err
+	})
+	defer selection.Close()
+	source, err := selection.WriteBackup(t.Context(), t.TempDir(), 1)
+	require.NoError(t, err)
+	require.NoError(t, archiver.Stop())
+	return source
 }
 
 // waitForLog returns the first of nodes to which command has given a log.
@@ -75,13 +110,18 @@ func waitForLog(t *testing.T, client *adminclient.Client, nodes []topology.Node,
 
 // The member stops before the first election, so no leader can raise the feature version.
 func TestNewEpochServesEveryCommandWhileAMemberIsDown(t *testing.T) {
-	for _, sourceShardCount := range []int{1, 3, 4} {
-		t.Run(fmt.Sprintf("restore of %d shards", sourceShardCount), func(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		shardCount int
+		newSource  func(*testing.T, *testcluster.Cluster) *backup.Backup
+	}{
+		{"backup", 1, createBackup}, {"backup", 3, createBackup}, {"backup", 4, createBackup},
+		{"archive", 1, replayArchive}, {"archive", 3, replayArchive}, {"archive", 4, replayArchive},
+	} {
+		t.Run(fmt.Sprintf("%s of %d shards", test.name, test.shardCount), func(t *testing.T) {
 			c := startMachines(t, "--leader-machine=m1")
-			twin, twinGateway := startTwin(t, sourceShardCount)
-			testcluster.RequireSuccess(t, "backup", "--data-dir", string(twin.Directory), "--output", c.getPath("backup"))
-			source, err := backup.OpenBackup(t.Context(), c.getPath("backup"))
-			require.NoError(t, err)
+			twin, twinGateway := startTwin(t, test.shardCount)
+			source := test.newSource(t, twin)
 			var copiedCount atomic.Int64
 			options := backup.Options{Client: c.getClient(), Logger: slog.Default(), Concurrency: len(keysOfShards), OnShardCopied: func() {
 				if copiedCount.Add(1) == 1 {
