@@ -11,14 +11,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 )
 
-// recoverGroup replaces a configuration group that has no leader, and returns the store of the group that serves afterwards.
+// recoverGroup replaces a configuration group that has no leader or a fork, and returns the store of the group that serves afterwards.
 func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.DocumentStore, isForced, removesUnreachable bool) (*adminclient.DocumentStore, error) {
 	recovery, err := reconciler.PlanGroupRecovery(ctx, store)
 	if err != nil || !recovery.IsNeeded {
 		return store, err
 	}
-	fmt.Fprintf(output, "The configuration group cannot elect a leader.\nA new group continues from revision %v, the newest that a responding machine holds.\n"+
-		"Its plans end, and any later change is undone, except for those in this host's users.toml.\n\n", recovery.GetDocument().Revision)
+	printGroupRecovery(output, recovery)
 	if len(recovery.SilentMachines) > 0 && !removesUnreachable {
 		return store, fmt.Errorf("configuration group: machines that do not respond (%s) may hold a newer revision: start them, or add --remove-unreachable if they are permanently down",
 			strings.Join(recovery.SilentMachines, ", "))
@@ -34,4 +33,19 @@ func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.Docu
 	}
 	fmt.Fprintln(output, describeGroup(recovered.GetClient().GetDocument()))
 	return recovered, nil
+}
+
+func printGroupRecovery(output io.Writer, recovery reconciler.GroupRecovery) {
+	revision := recovery.GetDocument().Revision
+	if !recovery.IsForked {
+		fmt.Fprintf(output, "The configuration group cannot elect a leader.\nA new group continues from revision %v, the newest that a responding machine holds.\n"+
+			"Its plans end, and any later change is undone, except for those in this host's users.toml.\n\n", revision)
+		return
+	}
+	fmt.Fprintf(output, "The machines hold a configuration that is not in the log of the configuration group, because a volume was rolled back.\n"+
+		"A new group continues from revision %v of that log. Its plans end, and the settings of the other history are undone.\n", revision)
+	if len(recovery.RemovedUsers) > 0 {
+		fmt.Fprintf(output, "The users about which the histories disagree are removed (%s): add again those that need access.\n", strings.Join(recovery.RemovedUsers, ", "))
+	}
+	fmt.Fprintln(output)
 }

@@ -48,6 +48,7 @@ func (h *documentHolder) holdDocument(document *configuration.Document, encoded 
 	h.held.Store(&heldDocument{encoded, document.Incarnation, document.Revision, document.ListSettings(true)})
 	if h.node.security != nil {
 		h.node.security.SetSharedUsers(document.Users)
+		h.node.security.ConfirmUsers()
 	}
 }
 
@@ -109,8 +110,12 @@ func (h *documentHolder) OfferDocument(ctx context.Context, request adminapi.Doc
 // GetConfiguration implements adminserver.ConfigurationBackend.
 func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver.ConfigurationQuery) (response adminapi.ConfigurationResponse, err error) {
 	if h.node.isGroupNode() {
-		if response.IsLeader, response.HasLeader, err = h.loadStoredDocument(ctx, query.IsConfirmed); err != nil {
+		stored, err := h.loadStoredDocument(ctx, query.IsConfirmed)
+		if err != nil {
 			return response, err
+		}
+		if response.IsLeader, response.HasLeader = stored.isLeader, stored.hasLeader; query.HasStored && !query.OmitsUsers {
+			response.StoredDocument = stored.encoded
 		}
 	}
 	held, members := h.getHeld(), h.node.members

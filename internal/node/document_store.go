@@ -50,12 +50,13 @@ func (h *documentHolder) readStoredDocument(ctx context.Context, isConfirmed boo
 }
 
 // loadStoredDocument makes the holder at least as new as the replica.
-func (h *documentHolder) loadStoredDocument(ctx context.Context, isConfirmed bool) (isLeader, hasLeader bool, err error) {
+func (h *documentHolder) loadStoredDocument(ctx context.Context, isConfirmed bool) (storedDocument, error) {
 	stored, err := h.readStoredDocument(ctx, isConfirmed)
 	if err == nil && stored.encoded != nil {
 		err = h.OfferDocument(ctx, adminapi.DocumentRequest{Document: stored.encoded})
 	}
-	return stored.isLeader && h.getHeld().revision.Epoch == h.node.options.Document.Revision.Epoch, stored.hasLeader, err
+	stored.isLeader = stored.isLeader && h.getHeld().revision.Epoch == h.node.options.Document.Revision.Epoch
+	return stored, err
 }
 
 // StoreDocument implements adminserver.ConfigurationBackend. The log entry compares the whole value, so the read needs no confirmation.

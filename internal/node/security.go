@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // openSecurity loads the machine's security files and keeps them current, if the cluster is secured.
@@ -16,11 +19,22 @@ func (n *node) openSecurity() (err error) {
 	if n.security, err = adminapi.OpenSecurityStore(cluster, n.self); err != nil {
 		return err
 	}
-	if document := n.options.Document; document != nil {
+	ctx, cancel := context.WithCancel(context.Background())
+	if document, isUnconfirmed := n.options.Document, n.options.AreUsersUnconfirmed; document != nil {
 		n.security.SetSharedUsers(document.Users)
 		n.security.ReloadFiles(n.logger)
+	} else if isUnconfirmed != nil && isUnconfirmed() {
+		n.security.ConfirmUsersUntil(time.Time{})
+		n.security.ReloadFiles(n.logger)
+		go func() {
+			for clock.SleepUntilDone(ctx, configuration.UsersPollInterval) {
+				if !isUnconfirmed() {
+					n.security.ConfirmUsers()
+					return
+				}
+			}
+		}()
 	}
-	ctx, cancel := context.WithCancel(context.Background())
 	n.closeFunctions = append(n.closeFunctions, func() error {
 		cancel()
 		return nil

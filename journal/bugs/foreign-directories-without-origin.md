@@ -26,3 +26,5 @@ Clients cannot tell two such clusters apart.
 **Cost.** Peer protocol version 5, and one more file. If all nodes of such a cluster first run this release together, the elections wait up to half an election timeout.
 
 The expected failure `foreign_directories_without_origin` in test/knownissues shows what remains.
+
+Identity files change nothing here. 84f4b83 writes none and puts no incarnation into the cluster file, so at the first start of this release a machine records whichever directory it finds.

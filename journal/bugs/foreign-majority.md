@@ -30,3 +30,6 @@ A deliberate return to earlier directories needs `recover --force`, also after a
 The expected failure `foreign_whole_shard` in test/knownissues shows what remains.
 
 **In 0.4.0.** The case after a reboot is fixed by [incarnations](../incarnations.md), whose tests replace the expected failure.
+
+**Without the identity files,** the two runs above still apply. The machine's cluster file may now name the current incarnation, but that decides nothing: incarnations have no order, and a `restore` does not rewrite the machines' files.
+A majority that reboots after a `restore` has a file with X and current directories with Y, and must serve. One with a current file X and foreign directories Y has the same files. Refusing both was not built, because it would stop a restored shard at its first restart.

@@ -4,6 +4,11 @@
 
 **Fix.** Each `user` command also writes the operator's `users.toml`. A new epoch takes that file if its revision is higher.
 
-**Open.** On a host without that file, nothing that `recover` can reach holds the change.
+On a host without that file, `recover` also takes the newest users that a responding machine enforces. A gateway beside an application states its revision in each poll, and the nodes remember the highest for 30 s.
+If that exceeds the revision which `recover` would install, it modifies nothing, not even a shard. The gateway does not supply the users, because it has no right to change them. The operator continues with the current file, or with an offline edit.
 
-**Test.** `TestOutdatedMachineReadmitsNoRemovedUser`.
+**Open.** If no such gateway has polled a survivor, nothing that `recover` can reach differs from a run without the change, in which it must succeed. The `user` command has then exited with 1, and named the survivor as unconfirmed.
+
+**Cost.** A user with the role `read-write` can state any revision on an admin port, and so block the recovery of the group while it keeps doing so.
+
+**Tests.** `TestOutdatedMachineReadmitsNoRemovedUser`, `TestRecoverRefusesUsersThatAreOlderThanThoseOfAGateway`.

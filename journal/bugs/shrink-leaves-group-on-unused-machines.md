@@ -6,6 +6,8 @@
 
 **Fix.** A plan that retires shards does so too. A later growth ignored the emptied machines, because the document could not tell them from retired ones. It now lists them as `SpareMachines`, and a growth asks their supervisors.
 
-**Open.** A growth does not see an emptied machine that has restarted, or has no monitor port. A command of 0.4.0 drops the list.
+A growth did not see an emptied machine that had restarted, or had no monitor port, because no port of it states its status. Its supervisor now names it in its polls of the group, and a growth waits up to 2 s for such a poll.
 
-**Tests.** `TestGroupLeavesTheMachinesThatAShrinkEmpties`, `TestGrowthUsesAMachineThatAShrinkHasEmptied`, `TestGrowthAvoidsAMachineThatWasRetiredAfterAShrink`.
+**Open.** A command of 0.4.0 drops the list.
+
+**Tests.** `TestGroupLeavesTheMachinesThatAShrinkEmpties`, `TestGrowthUsesAMachineThatAShrinkHasEmptied`, `TestGrowthUsesAnEmptiedMachineThatHasRestarted`, `TestGrowthUsesAnEmptiedMachineWithoutMonitorPort`, `TestGrowthAvoidsAMachineThatWasRetiredAfterAShrink`.

@@ -37,3 +37,5 @@ With a single voter, that is every restart. After the undo, the operator removes
 
 Only a refusal of the undo excludes run B, and that is now the default. `--remove-unreachable` overrides it with the operator's statement that those nodes stay down, as in any `recover`.
 Without that override, a shard whose abandoned members are destroyed could never return to the removed nodes. `recover` cannot check a member that the table omits, because no node that it reaches knows of that member.
+
+Identity files do not affect step 3. The undo keeps the incarnation, and a machine that is down records no new epoch.

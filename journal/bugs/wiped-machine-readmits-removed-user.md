@@ -8,4 +8,13 @@
 
 **Tests.** `TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument`, `TestGatewayOfAClusterWithoutAGroupAdmitsTheUsersOfItsFile`, `TestEverySecondPollAsksAnotherMachine`.
 
-**Cost.** In a secured cluster without a configuration group, a gateway admits clients only once it has reached the admin ports of such a majority. The empty nodes of a wiped machine still use the installed file until that poll.
+**Cost.** In a secured cluster without a configuration group, a gateway admits clients only once it has reached the admin ports of such a majority.
+
+## The nodes
+
+The empty nodes still used the installed file until that poll, and could catch up before it. A supervisor that starts without a document and without node files now creates `configuration/document.unconfirmed`.
+While that exists, a node without a document admits no user on its client port. The supervisor removes it by the gateway's rule. It is a file, because the next start finds node files.
+
+**Tests.** `TestNodesOfAWipedMachineAdmitNoUserUntilItHasTheDocument`, `TestEmptyNodesOfANewClusterAdmitTheUsersOfTheirFile`.
+
+**Open.** The admin and monitor ports use the installed file. The machine looks like the last one of a destroyed cluster, on which `recover --start-empty --remove-unreachable` must authenticate with that file.

@@ -20,3 +20,9 @@ A supervisor finds it by random polls, which took up to about 25 s in our runs, 
 **Cost.** Up to two new connections a second for each supervisor while nodes are empty, and one more admin route. The `recover --force` that starts a relay waits up to 10 s longer, also for its other shards.
 A machine that has changed its nodes keeps those layouts even if that `recover` is abandoned. Before an `init` or `restore` with the earlier file, its directory must be emptied again.
 That also holds for a supervisor of a048044, which stores relayed layouts even if they give it no node.
+
+## Members in the identity directory: tried and undone
+
+An attempt kept a copy of the members beside the identity file, and a supervisor without a document also polled those nodes. In the expected failure, the wiped machines then started their current nodes.
+But they also stopped their former ones, which `recover` with an outdated file [requires to respond](recover-continues-earlier-init.md). So it still needed `--remove-unreachable`, and now also in the case of `TestRecoverFindsAHolderThatTheClusterFileLacks`, which needs no flag.
+That requirement must stay, because after an [undo](undo-reuses-node-id.md) a current file also lists voters that the seed's log lacks.

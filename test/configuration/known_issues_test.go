@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
@@ -22,17 +23,22 @@ func TestKnownIssueRecoverWithAnOutdatedFileReadmitsARemovedUser(t *testing.T) {
 	c.waitForReply("OK", c.getGatewayAddress("m3"), "former", "SET", "card", "0")
 }
 
-func TestKnownIssueEmptyNodeOfAWipedMachineAdmitsARemovedUser(t *testing.T) {
-	c, seeds := startClusterWithUsers(t, "removed")
-	c.requireSuccess("user", "remove", "removed")
+func TestKnownIssueAdminPortOfAWipedMachineAdmitsARevokedSecret(t *testing.T) {
+	c, _ := startClusterWithUsers(t)
+	client := c.getClient()
+	c.copyFile("operator/security/admin.secret", "previous.secret")
+	c.requireSuccess("user", "rotate", "admin")
+	c.requireSuccess("user", "revoke-previous", "admin")
 	c.killMachines(firstMachines...)
 	c.removePath("", "m3")
 	c.startMachines("m3")
-	c.waitForReply("PONG", seeds[0], "removed", "PING")
+	c.copyFile("previous.secret", "operator/security/admin.secret")
+	_, err := adminclient.NewClient(client.GetCluster()).GetStatus(t.Context(), client.GetCluster().GetMachineNodes("m3")[0])
+	require.NoError(t, err)
 }
 
 // The test writes the document that m3 would have after an undetected rollback and further changes.
-func TestKnownIssueLongerHistoryOfAForkedGroupReadmitsARemovedUser(t *testing.T) {
+func TestKnownIssueLongerHistoryOfAForkedGroupReadmitsARemovedUserUntilRecover(t *testing.T) {
 	c, _ := startClusterWithUsers(t, "former")
 	address, forked := c.getGatewayAddress("m1"), *c.getClient().GetDocument()
 	c.requireSuccess("user", "remove", "former")
@@ -42,12 +48,4 @@ func TestKnownIssueLongerHistoryOfAForkedGroupReadmitsARemovedUser(t *testing.T)
 	require.NoError(t, supervisor.Directory(c.getPath("m3")).GetDocumentCache().SaveDocument(&forked))
 	c.startMachines("m3", "m1")
 	c.waitForReply("PONG", address, "former", "PING")
-}
-
-func TestKnownIssueGrowthIgnoresAnEmptiedMachineThatHasRestarted(t *testing.T) {
-	c := startShrunkCluster(t)
-	c.killMachines("m1")
-	c.startMachines("m1")
-	c.requireSuccess("shard", "resize", "3")
-	require.NotContains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")
 }

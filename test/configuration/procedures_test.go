@@ -123,8 +123,9 @@ func TestGroupKeepsTheFieldsThatAnEarlierReleaseDrops(t *testing.T) {
 }
 
 // startShrunkCluster returns a cluster whose shrink has emptied m1.
-func startShrunkCluster(t *testing.T) *cluster {
-	c := startCluster(t)
+func startShrunkCluster(t *testing.T) *cluster { return shrinkCluster(startCluster(t)) }
+
+func shrinkCluster(c *cluster) *cluster {
 	c.startMachines("m4")
 	replaced := c.getClient().GetCluster().GetMachineNodes("m1")
 	for _, node := range replaced[:2] {
@@ -143,6 +144,25 @@ func TestGroupLeavesTheMachinesThatAShrinkEmpties(t *testing.T) {
 func TestGrowthUsesAMachineThatAShrinkHasEmptied(t *testing.T) {
 	c := startShrunkCluster(t)
 	c.requireSuccess("shard", "resize", "3")
+	assert.Contains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")
+}
+
+func TestGrowthUsesAnEmptiedMachineThatHasRestarted(t *testing.T) {
+	c := startShrunkCluster(t)
+	c.killMachines("m1")
+	assert.Empty(t, c.getClient().FindPollingMachines(t.Context(), []string{"m1"}))
+	c.startMachines("m1")
+	c.requireSuccess("shard", "resize", "3")
+	assert.Contains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")
+}
+
+func TestGrowthUsesAnEmptiedMachineWithoutMonitorPort(t *testing.T) {
+	c := startMachines(t)
+	c.killMachines(firstMachines...)
+	c.editClusterFiles(`(?m)^monitor_port = \d+`, "monitor_port = 0")
+	c.startMachines(firstMachines...)
+	c.requireSuccess("init")
+	shrinkCluster(c).requireSuccess("shard", "resize", "3")
 	assert.Contains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")
 }
 

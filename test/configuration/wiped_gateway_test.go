@@ -40,3 +40,25 @@ func TestGatewayOfAClusterWithoutAGroupAdmitsTheUsersOfItsFile(t *testing.T) {
 	c.startMachines("m3", "m1")
 	c.waitForReply("PONG", address, "installed", "PING")
 }
+
+func TestNodesOfAWipedMachineAdmitNoUserUntilItHasTheDocument(t *testing.T) {
+	c, seeds := startClusterWithUsers(t, "removed")
+	c.requireSuccess("user", "remove", "removed")
+	c.killMachines(firstMachines...)
+	c.removePath("", "m3")
+	for range 2 { // The second start finds the files of the first.
+		c.killMachines("m3")
+		c.startMachines("m3")
+		require.Contains(t, c.sendCommand(seeds[0], "removed", "PING"), "CLUSTERDOWN")
+	}
+	c.startMachines("m1")
+	c.waitForReply("WRONGPASS", seeds[0], "removed", "PING")
+	c.waitForReply("PONG", seeds[0], "admin", "PING")
+}
+
+func TestEmptyNodesOfANewClusterAdmitTheUsersOfTheirFile(t *testing.T) {
+	c := startMachines(t, "--tls")
+	for _, node := range c.getClient().GetCluster().Nodes {
+		c.waitForReply("PONG", node.GetClientAddress(), "admin", "PING")
+	}
+}

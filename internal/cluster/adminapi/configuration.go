@@ -45,6 +45,8 @@ type ConfigurationResponse struct {
 	IsLeader bool `json:"is_leader,omitempty"`
 	// HasLeader is true if the node is in the configuration group, and leads or follows.
 	HasLeader bool `json:"has_leader,omitempty"`
+	// StoredDocument answers ?stored in the configuration group. It is that of the node's log, whereas Document may have come from any machine.
+	StoredDocument []byte `json:"stored_document,omitempty"`
 }
 
 // NodeDetails holds the state that the reconciler compares with the document.
@@ -53,4 +55,8 @@ type NodeDetails struct {
 	Layout *topology.Layout `json:"layout,omitempty"`
 	// Settings are those in effect.
 	Settings topology.Settings `json:"settings,omitempty"`
+	// PolledUsersRevision is the highest ?users= of the recent requests, which is how gateways beside applications poll.
+	PolledUsersRevision uint64 `json:"polled_users_revision,omitempty"`
+	// PollCounts counts the requests with ?machine= for each name, which is how the supervisors of spare machines poll.
+	PollCounts map[string]uint64 `json:"poll_counts,omitempty"`
 }

@@ -66,13 +66,30 @@ func (f CacheFile) LoadDocument() (*Document, error) {
 
 // SaveDocument durably replaces the file.
 func (f CacheFile) SaveDocument(document *Document) error {
+	return f.replaceFile(string(f), EncodeDocument(document))
+}
+
+// GetUnconfirmedMark returns the path of a file that exists while the machine's users.toml may be older than the cluster's users.
+// It has no effect on a process that has a document.
+func (f CacheFile) GetUnconfirmedMark() string { return string(f) + ".unconfirmed" }
+
+// CreateUnconfirmedMark durably creates GetUnconfirmedMark.
+func (f CacheFile) CreateUnconfirmedMark() error { return f.replaceFile(f.GetUnconfirmedMark(), nil) }
+
+// HasUnconfirmedMark is also true if that is unknown.
+func (f CacheFile) HasUnconfirmedMark() bool {
+	_, err := os.Stat(f.GetUnconfirmedMark())
+	return f != "" && !errors.Is(err, fs.ErrNotExist)
+}
+
+func (f CacheFile) replaceFile(path string, data []byte) error {
 	directory := filepath.Dir(string(f))
 	if err := os.Mkdir(directory, 0o700); err == nil {
 		if err := vfs.SyncDirectory(filepath.Dir(directory)); err != nil {
 			return err
 		}
 	}
-	return vfs.ReplaceFile(string(f), EncodeDocument(document), 0o600)
+	return vfs.ReplaceFile(path, data, 0o600)
 }
 
 // Exists is false before the supervisor has stored a document.

@@ -188,6 +188,15 @@ func CheckSuccessor(stored Revision, next *Document) error {
 	return nil
 }
 
+// Contradicts reports whether other is of the epoch of d, and yet cannot be d or one of its predecessors.
+// It compares only the fields that every release stores.
+func (d *Document) Contradicts(other *Document) bool {
+	if other.Revision == d.Revision {
+		return other.Users != d.Users || !slices.Equal(other.Settings, d.Settings)
+	}
+	return other.Revision.Epoch == d.Revision.Epoch && other.Revision.Index > d.Revision.Index
+}
+
 // RestoreDroppedFields copies from previous what a writer of release 0.4.0 omits, and no other writer removes. It reports whether d has changed.
 func (d *Document) RestoreDroppedFields(previous *Document) (hasChanged bool) {
 	if len(d.FeedEnds) == 0 && len(previous.FeedEnds) > 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
@@ -14,8 +15,8 @@ import (
 // ConfigurationQuery holds the parameters of a GET of adminapi.ConfigurationPath.
 type ConfigurationQuery struct {
 	// Known is nil if the sender needs no document.
-	Known                               *configuration.Revision
-	IsConfirmed, HasDetails, OmitsUsers bool
+	Known                                          *configuration.Revision
+	IsConfirmed, HasDetails, HasStored, OmitsUsers bool
 }
 
 // ConfigurationBackend is the part of a node that holds the configuration document. Backend's rules apply.
@@ -41,7 +42,7 @@ func (h *handler) addConfigurationRoutes() {
 
 func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.Request) {
 	values := request.URL.Query()
-	query := ConfigurationQuery{IsConfirmed: values.Has("confirm"), HasDetails: values.Has("details")}
+	query := ConfigurationQuery{IsConfirmed: values.Has("confirm"), HasDetails: values.Has("details"), HasStored: values.Has("stored")}
 	if values.Has("epoch") {
 		query.Known = &configuration.Revision{}
 		if _, err := fmt.Sscan(values.Get("epoch")+" "+values.Get("index"), &query.Known.Epoch, &query.Known.Index); err != nil {
@@ -51,6 +52,9 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 	}
 	if h.guard != nil && !h.guard.IsFromMachine(request) {
 		query.OmitsUsers = !h.guard.HasRole(request, security.RoleReadWrite)
+	}
+	if values.Has("machine") && (h.guard == nil || h.guard.IsFromMachine(request)) {
+		h.polls.recordMachine(values.Get("machine"))
 	}
 	var newerUsers []byte
 	if values.Has("users") && h.Security != nil {
@@ -65,10 +69,13 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 		case users.GetRevision() > knownRevision:
 			newerUsers = users.Format()
 		}
+		h.polls.recordUsersRevision(knownRevision, time.Now())
 	}
 	HandleQuery(func(ctx context.Context) (adminapi.ConfigurationResponse, error) {
 		response, err := h.Configuration.GetConfiguration(ctx, query)
-		response.Users = string(newerUsers)
+		if response.Users = string(newerUsers); query.HasDetails {
+			h.polls.fillDetails(&response.NodeDetails, time.Now())
+		}
 		return response, err
 	})(writer, request)
 }

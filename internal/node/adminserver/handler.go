@@ -25,6 +25,7 @@ type handler struct {
 	guard      *httpguard.Guard // nil unless the cluster is secured
 	// relayRequest is the last request to adminapi.RelayLayoutsPath, or nil.
 	relayRequest atomic.Pointer[adminapi.RelayLayoutsRequest]
+	polls        pollRecord
 }
 
 // NewHandler returns the routes of an admin port, without its listener.

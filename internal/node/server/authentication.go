@@ -36,7 +36,7 @@ var (
 	errNoAuthentication = errors.New("AUTH is not enabled on this cluster")
 	errNotAuthenticated = codedError("NOAUTH Authentication required.")
 	errWrongSecret      = codedError("WRONGPASS invalid username-password pair or user is disabled.")
-	errUnconfirmedUsers = codedError("CLUSTERDOWN this gateway cannot fetch the current users from the nodes' admin ports")
+	errUnconfirmedUsers = codedError("CLUSTERDOWN this server cannot fetch the current users from the nodes' admin ports")
 )
 
 // admissionState is the state of a secured server.
@@ -159,10 +159,10 @@ func (c *connection) refreshRole() bool {
 	return !c.isEnding
 }
 
-// applyRole gives the connection the permissions of its login, or none while the users are unconfirmed.
+// applyRole gives the connection the permissions of its login, or none while the users are unconfirmed. A gateway checks its own users.
 func (c *connection) applyRole(role role) {
 	c.users, c.role, c.rules = c.server.users, role, c.server.users.GetRules(c.login.user)
-	if c.server.areUsersUnconfirmed() {
+	if isGatewayOnNode := c.node != nil && c.login == gatewayLogin; c.server.areUsersUnconfirmed() && !isGatewayOnNode {
 		c.role = roleConnect
 	}
 }

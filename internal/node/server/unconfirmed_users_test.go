@@ -64,3 +64,16 @@ func TestWatchThatWasRefusedAbortsATransactionUntilItIsRepeated(t *testing.T) {
 		require.Equal(t, expected, executeCommand("EXEC"))
 	}
 }
+
+func TestNodeServesAGatewayWhileItsUsersAreUnconfirmed(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startCommittingHarness(t)
+	store.ConfirmUsersUntil(time.Time{})
+	store.ReloadFiles(slog.New(slog.DiscardHandler))
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	connection := respconn.Conn{Address: h.address, Dial: respconn.NewSecureDialer(respconn.DialTCP, store.GetGatewayCredentials)}
+	defer connection.Close()
+	reply, err := connection.Execute(t.Context(), "SET", "b", "0")
+	require.NoError(t, err)
+	require.Equal(t, "OK", string(reply.Bytes))
+}

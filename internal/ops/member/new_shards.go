@@ -58,20 +58,25 @@ func (s ShardPlacement) PlaceShards(ctx context.Context, client *adminclient.Cli
 	return p.targets[cluster.ShardCount:], topology.SpreadLeaders(p.targets, cluster.LeaderZone, true)
 }
 
-// listRunningSpareMachines returns those of the document's spare machines that have no nodes, and whose supervisor responds.
+// listRunningSpareMachines returns those of the document's spare machines that have no nodes, and whose supervisor responds or polls.
 func listRunningSpareMachines(ctx context.Context, client *adminclient.Client) []topology.Machine {
 	cluster := client.GetCluster()
-	machines := make([]topology.Machine, len(cluster.Machines))
+	machines := slices.DeleteFunc(slices.Clone(cluster.Machines), func(machine topology.Machine) bool {
+		return !slices.Contains(client.GetDocument().SpareMachines, machine.Name) || len(cluster.GetMachineNodes(machine.Name)) > 0
+	})
+	silentNames := make([]string, len(machines))
 	var queries sync.WaitGroup
-	for index, machine := range cluster.Machines {
-		if slices.Contains(client.GetDocument().SpareMachines, machine.Name) && len(cluster.GetMachineNodes(machine.Name)) == 0 {
-			queries.Go(func() {
-				if _, err := client.GetMachineStatus(ctx, machine.Name); err == nil {
-					machines[index] = machine
-				}
-			})
-		}
+	for index, machine := range machines {
+		queries.Go(func() {
+			if _, err := client.GetMachineStatus(ctx, machine.Name); err != nil {
+				silentNames[index] = machine.Name
+			}
+		})
 	}
 	queries.Wait()
-	return slices.DeleteFunc(machines, func(machine topology.Machine) bool { return machine.Name == "" })
+	silentNames = slices.DeleteFunc(silentNames, func(name string) bool { return name == "" })
+	pollingNames := client.FindPollingMachines(ctx, silentNames)
+	return slices.DeleteFunc(machines, func(machine topology.Machine) bool {
+		return slices.Contains(silentNames, machine.Name) && !slices.Contains(pollingNames, machine.Name)
+	})
 }

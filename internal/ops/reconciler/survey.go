@@ -65,8 +65,7 @@ func (s survey) isRunning(machine string) bool {
 
 // startEpoch takes the operator's users if they are newer. Each user command writes that file, so it has the changes that only lost machines held.
 func (s survey) startEpoch(document *configuration.Document) (*configuration.Document, error) {
-	own, err := adminapi.GetSecurityDirectory(s.client.GetCluster()).ReadUsers()
-	if err == nil && s.client.GetCluster().IsSecured() && own.IsShared() && security.SelectUsers(own, document.Users) == own {
+	if own := s.readOwnUsers(); own != nil && s.client.GetCluster().IsSecured() && security.SelectUsers(own, document.Users) == own {
 		document = document.Clone()
 		document.Users = string(own.Format())
 	}

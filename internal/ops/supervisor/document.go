@@ -26,6 +26,11 @@ func (d Directory) GetDocumentCache() configuration.CacheFile {
 	return configuration.CacheFile(d.joinPath(configurationDirectoryName, "document"))
 }
 
+func (d Directory) hasNodeFiles() bool {
+	paths, _ := fs.Glob(os.DirFS(string(d)), "node-*/*") // The pattern is valid.
+	return len(paths) > 0
+}
+
 func (d Directory) formatCacheVariable() string {
 	return configuration.CacheVariable + "=" + string(d.GetDocumentCache())
 }
@@ -61,8 +66,7 @@ func (s *supervisor) refreshDocument(ctx context.Context) error {
 	client = fetchNewestDocument(ctx, client)
 	document := client.GetDocument()
 	// On a machine without an incarnation, nodes with data decide it.
-	nodeFiles, _ := fs.Glob(os.DirFS(string(s.Directory)), "node-*/*") // The pattern is valid.
-	if document == known || document.Incarnation != s.client.GetCluster().Incarnation && (known != nil || len(nodeFiles) > 0) {
+	if document == known || document.Incarnation != s.client.GetCluster().Incarnation && (known != nil || s.Directory.hasNodeFiles()) {
 		return nil
 	}
 	cluster, err := document.ApplyToCluster(s.client.GetCluster())
@@ -118,7 +122,7 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 		if !isOwn {
 			nodeContext = remoteContext
 		}
-		report, err := client.FetchNewerDocument(nodeContext, node, known.GetRevision())
+		report, err := client.PollDocument(nodeContext, node, s.machineName)
 		mutex.Lock()
 		defer mutex.Unlock()
 		// Only an operator's command can have offered a document to an empty node of a machine without an incarnation.

@@ -118,6 +118,9 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 			return err
 		}
 	}
+	if err := s.markUsersUnconfirmed(); err != nil {
+		return err
+	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
 }
 
@@ -161,6 +164,10 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	document := s.document.Load()
 	group.Go(func() error {
 		s.deliverDocuments(groupContext, document)
+		return nil
+	})
+	group.Go(func() error {
+		s.confirmUsers(groupContext)
 		return nil
 	})
 	for _, node := range s.nodes {

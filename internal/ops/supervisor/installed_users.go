@@ -1,0 +1,39 @@
+package supervisor
+
+import (
+	"context"
+	"os"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// markUsersUnconfirmed precedes the start of the nodes. The users.toml of a machine that has lost its data directory
+// can contain users that a command has removed since, and a node can catch up before the machine has the document.
+func (s *supervisor) markUsersUnconfirmed() error {
+	if !s.client.GetCluster().IsSecured() || s.document.Load() != nil || s.Directory.hasNodeFiles() {
+		return nil
+	}
+	return s.Directory.GetDocumentCache().CreateUnconfirmedMark()
+}
+
+// confirmUsers removes the mark of markUsersUnconfirmed once the cluster is known to have no document.
+// Otherwise the mark stays, because a node may have missed the delivery of the document, which overrides it.
+func (s *supervisor) confirmUsers(ctx context.Context) {
+	client := adminclient.NewMachineClient(s.cluster.Load(), s.machineName) // IsUnadopted closes its connections.
+	for cache := s.Directory.GetDocumentCache(); cache.HasUnconfirmedMark(); {
+		interval := configuration.UsersPollInterval
+		if s.document.Load() != nil { // Another incarnation discards it.
+			interval = memberPollInterval
+		} else if client.WithCluster(s.cluster.Load()).IsUnadopted(ctx) {
+			if err := os.Remove(cache.GetUnconfirmedMark()); err != nil {
+				s.Logger.Warn("the nodes admit no user until the machine has the configuration", "cause", err)
+			}
+			return
+		}
+		if !clock.SleepUntilDone(ctx, interval) {
+			return
+		}
+	}
+}
