@@ -18,6 +18,6 @@ redis-py raises `ValueError`, or `InvalidResponse` with hiredis, and resends aft
 **Why not for every client.** By the source of phpredis 5.3.7 to 6.4.0, `exec()` raises an exception only if the reply is missing or begins with `*`. No well-formed reply of that kind is an error for the others: ioredis resolves an array of errors, and `RedisCluster` of phpredis returns it as an abort.
 The malformed one would take the error `UNCERTAIN` from the programs that handle it.
 
-**Test.** `TestNoLibraryRepeatsAnUncertainTransactionOrReportsItAsAborted` runs both libraries. It passed with phpredis 5.3.7, 6.1.0 and 6.4.0.
+**Test.** `TestNoLibraryRepeatsAnUncertainTransactionOrReportsItAsAborted` runs both libraries. It passed with phpredis 5.3.7, 6.1.0 and 6.4.0. redis-py 4.6.0, with threads or asyncio and with or without hiredis, resent nothing to a mock with that reply.
 
 **Cost.** In this case redis-py raises no `ResponseError`. `RedisCluster` of phpredis 5 waits for its read timeout if its process stalls for that second.

@@ -13,8 +13,8 @@
 **Inside `pipeline()`** a model checker found the same fault, on 4 of 12 cards. That transaction looks like one of redis-py. But phpredis raises an exception for an error in place of `QUEUED`, and redis-py still raises that of `EXEC`.
 So after `WATCH`, the last `QUEUED` waits for an `EXEC` that directly follows it, and becomes the error too. The connection then closes, because phpredis 6 would take the second error for the reply to its next command. A library with a known name is exempt: that close failed a further call of node-redis.
 
-**Without `WATCH`** the same applies if the client has given no sign of its library, and sends nothing behind `EXEC`. Its later requests do not wait, and any of them cancels the rule, so a shared connection loses no other call.
-Such a client, as redis-py before 5.0, still gets the error for `EXEC`, but must reconnect afterwards. `TestUncertainExecWithoutWatchFailsItsLastCommandUnlessARequestFollows` shows it.
+**Open.** `pipeline()` still returns an empty result, as for a failed watch, if the network separates `EXEC` from the last command. Without `WATCH`, an empty result always stands for an error.
 
-**Open.** `pipeline()` still returns an empty result, as for a failed watch, if the network separates `EXEC` from the last command, or if further commands follow a transaction without `WATCH`.
-Those bytes are also what clients with a shared connection send, whose other calls a close would fail. Without `WATCH`, an empty result always stands for an error.
+**A fix that failed.** The same two errors without `WATCH`, for an unnamed client that sends nothing behind `EXEC`, made phpredis 5.3.7, 6.1.0 and 6.4.0 raise an exception.
+But the close that phpredis 6 needs then failed a plain client that resends a transaction with a request ID on the same connection, as it could on 0.4.0. Both send the same bytes, so that rule was removed.
+`TestClientResendsAnUncertainTransactionWithoutWatchOnItsConnection` covers that client.

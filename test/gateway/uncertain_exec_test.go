@@ -21,7 +21,7 @@ func TestNoLibraryRepeatsAnUncertainTransactionOrReportsItAsAborted(t *testing.T
 	_, port, _ := net.SplitHostPort(address)
 	monitor, python := dialServer(t, address), cmp.Or(os.Getenv("LEASEKV_TEST_PYTHON"), "python3")
 	for _, library := range []struct{ probe, command, forms []string }{
-		{[]string{"php", "--ri", "redis"}, []string{"php", "testdata/uncertain_exec.php"}, []string{"multi", "large-multi", "cluster", "large-cluster", "pipeline", "unwatched-pipeline"}},
+		{[]string{"php", "--ri", "redis"}, []string{"php", "testdata/uncertain_exec.php"}, []string{"multi", "large-multi", "cluster", "large-cluster", "pipeline"}},
 		{[]string{python, "-c", "import redis; assert redis.VERSION >= (7, 4)"}, []string{python, "-B", "testdata/uncertain_exec.py"}, []string{"together", "separate"}},
 	} {
 		for _, form := range library.forms {

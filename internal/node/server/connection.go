@@ -66,7 +66,7 @@ type connection struct {
 	wasMultiAlone, mayNameLostScript bool
 	// splitsPipelines is explained at detectSplitPipeline.
 	splitsPipelines bool
-	// withholdsQueuedReply is precedesPipelinedExec until that EXEC is dispatched, within the same parseRequest.
+	// withholdsQueuedReply is precedesWatchedExec until that EXEC is dispatched, within the same parseRequest.
 	withholdsQueuedReply bool
 
 	// streamRead is the unanswered XREAD, or nil.

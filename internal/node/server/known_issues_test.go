@@ -10,7 +10,7 @@ import (
 
 // Inside pipeline(), phpredis discards the error of EXEC. It would report an error in place of QUEUED, or a close.
 func TestKnownIssuePipelineOfPhpredisGetsUncertainOnlyForExec(t *testing.T) {
-	t.Run("a command follows, without WATCH", func(t *testing.T) {
+	t.Run("without WATCH", func(t *testing.T) {
 		h := startHarness(t).trackChanges()
 		client := h.connectClient()
 		client.sendCommands("MULTI", "INCR b", "EXEC", "PING")

@@ -137,7 +137,7 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 	if t.commandCount++; t.commandCount > maxTransactionCommands || t.getSize() > maxTransactionSize {
 		return errTransactionSize
 	}
-	if c.withholdsQueuedReply = c.precedesPipelinedExec(); !c.withholdsQueuedReply {
+	if c.withholdsQueuedReply = c.precedesWatchedExec(); !c.withholdsQueuedReply {
 		c.addReply([]byte(queuedReply))
 	}
 	return nil
@@ -177,12 +177,11 @@ func runExec(c *connection, arguments [][]byte) error {
 	}
 	filter := func(output, reply []byte) []byte { return c.appendExecReply(output, reply, version, localCommands) }
 	if len(t.dataCommands) == 0 && len(t.watches.revisions) == 0 {
-		c.addWithheldReply()
 		c.addReply(filter(nil, resp.AppendArrayHeader(nil, 0)))
 		return nil
 	}
 	if c.awaitsLocalCommands = len(localCommands) > 0; c.withholdsQueuedReply {
-		filter = c.prefixWithheldReply(filter, len(t.watches.revisions) > 0)
+		filter = c.prefixWithheldReply(filter)
 	} else if c.wasMultiAlone && c.isSentAlone(arguments, "EXEC") {
 		filter = c.closeIfUncertain(filter, t.size)
 	}

@@ -49,16 +49,14 @@ func (c *connection) detectSplitPipeline() {
 	}
 }
 
-// precedesPipelinedExec reports whether the command that is being queued could be the last of a transaction in a pipeline of phpredis.
+// precedesWatchedExec reports whether the command that is being queued could be the last of a transaction in a pipeline of phpredis.
 // That looks like a transaction of a redis-py that sends no name, so it needs a reply that both report correctly.
-func (c *connection) precedesPipelinedExec() bool {
-	if len(c.transaction.watches.revisions) == 0 {
-		return c.version == resp.Version2 && c.libraryEvidence == 0 && !c.wasMultiAlone && string(c.followingInput) == execRequest
-	}
-	return c.version == resp.Version2 && c.libraryEvidence < evidenceKnownName && bytes.HasPrefix(c.followingInput, []byte(execRequest))
+func (c *connection) precedesWatchedExec() bool {
+	return c.version == resp.Version2 && len(c.transaction.watches.revisions) > 0 && c.libraryEvidence < evidenceKnownName &&
+		bytes.HasPrefix(c.followingInput, []byte(execRequest))
 }
 
-// addWithheldReply precedes a reply to EXEC that passes no filter.
+// addWithheldReply precedes an error of EXEC that passes no filter.
 func (c *connection) addWithheldReply() {
 	if c.withholdsQueuedReply {
 		c.withholdsQueuedReply = false
@@ -68,13 +66,10 @@ func (c *connection) addWithheldReply() {
 
 // prefixWithheldReply returns a filter for EXEC that also answers the command before it. If the outcome is uncertain, both get that
 // error, at the first of which phpredis raises an exception. It leaves the second unread, so the connection ends.
-// Unless isWatched, later requests need not wait for the outcome. They show that the client is not phpredis, and prevent that close.
-func (c *connection) prefixWithheldReply(filter session.ReplyFilter, isWatched bool) session.ReplyFilter {
-	c.awaitsLocalCommands = c.awaitsLocalCommands || isWatched
-	requestCount := c.requestCount
+func (c *connection) prefixWithheldReply(filter session.ReplyFilter) session.ReplyFilter {
+	c.awaitsLocalCommands = true
 	return func(output, reply []byte) []byte {
-		isLast := c.requestCount == requestCount
-		if c.awaitsLocalCommands = c.awaitsLocalCommands && !isLast; !isLast || !bytes.HasPrefix(reply, []byte(uncertainWritePrefix)) {
+		if c.awaitsLocalCommands = false; !bytes.HasPrefix(reply, []byte(uncertainWritePrefix)) {
 			return filter(append(output, queuedReply...), reply)
 		}
 		c.isEnding = true

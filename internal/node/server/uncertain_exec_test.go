@@ -121,30 +121,14 @@ func TestUncertainExecInAPipelineAlsoFailsItsLastCommandAfterWatch(t *testing.T)
 	}
 }
 
-func TestUncertainExecWithoutWatchFailsItsLastCommandUnlessARequestFollows(t *testing.T) {
-	for _, test := range []struct {
-		setup        string
-		hasSuccessor bool
-		outcome      error
-		expected     []string
-	}{
-		{"PING => +PONG", false, replica.ErrUncertain, []string{"-UNCERTAIN ...", "-UNCERTAIN ...", "EOF"}},
-		{"PING => +PONG", false, nil, []string{"+QUEUED", "*[:1]"}},
-		{"PING => +PONG", true, replica.ErrUncertain, []string{"+QUEUED", "-UNCERTAIN ...", "-UNCERTAIN ..."}},
-		{"CLIENT SETINFO LIB-NAME payments => +OK", false, replica.ErrUncertain, []string{"+QUEUED", "-UNCERTAIN ..."}},
-	} {
-		h, proposalCount := startHarness(t), 1
-		client := h.connectClient()
-		client.runScript(test.setup)
-		client.sendCommands("MULTI", "INCR b", "EXEC")
-		if h.waitForProposals(1); test.hasSuccessor {
-			proposalCount++
-			client.sendCommands("INCR b")
-			h.waitForProposals(proposalCount)
-		}
-		h.callOnLoop(func() { h.replica.completeWrites(proposalCount, test.outcome) })
-		client.expectReplies(append([]string{"+OK"}, test.expected...)...)
-	}
+func TestClientResendsAnUncertainTransactionWithoutWatchOnItsConnection(t *testing.T) {
+	h := startHarness(t)
+	client := h.connectClient()
+	client.sendCommands("MULTI", "INCR b", "EXEC")
+	h.waitForProposals(1)
+	h.callOnLoop(func() { h.replica.completeWrites(1, replica.ErrUncertain) })
+	client.expectReplies("+OK", "+QUEUED", "-UNCERTAIN ...")
+	client.runScript("PING => +PONG")
 }
 
 func TestExecThatIsNotProposedFollowsTheReplyToItsLastCommand(t *testing.T) {

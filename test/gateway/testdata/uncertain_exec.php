@@ -7,11 +7,9 @@ if (str_ends_with($form, 'cluster')) {
     $client = new Redis();
     $client->connect('127.0.0.1', (int) $port);
 }
-if ($form !== 'unwatched-pipeline') {
-    $client->watch($key);
-}
+$client->watch($key);
 try {
-    $isPipeline = str_ends_with($form, 'pipeline');
+    $isPipeline = $form === 'pipeline';
     $transaction = $isPipeline ? $client->pipeline()->multi() : $client->multi();
     $result = $transaction->set('{' . $key . '}padding', str_repeat('v', str_starts_with($form, 'large') ? 6001 : 1))->incr($key)->exec();
     echo json_encode($isPipeline ? $result->exec() : $result);
