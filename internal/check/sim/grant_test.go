@@ -86,3 +86,22 @@ func (f *fork) cutPowerAfterReplay() {
 	replayedIndex := restartNode(exitKill)
 	f.requireCondition(restartNode(exitPowerLoss) == replayedIndex, "the loaded log survives a power loss")
 }
+
+// A candidate that hears no leader, such as a removed one, repeats its request indefinitely.
+func TestRefusedVoteRequestsKeepGrantsOpen(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, forkScenario{nodeCount: 3, run: func(f *fork) {
+		candidate, term := f.followers[0], f.leader.process.replica.GetStatus().Term
+		var sendRequests func()
+		sendRequests = func() {
+			for _, n := range f.listOtherNodes(candidate) {
+				request := raft.Message{Type: raft.MessageVote, From: candidate.id, To: n.id, Term: term, Vote: &raft.VoteRequest{}}
+				n.postInput(input{message: raft.AppendMessage(nil, &request, raft.NewestProtocolVersion)})
+			}
+			f.scheduleTask(f.settings.Timing.HeartbeatInterval/2, sendRequests)
+		}
+		f.interceptMessage = func(message *raft.Message, _ []byte) bool { return message.Type == raft.MessageVoteResponse }
+		sendRequests()
+		f.checkGrantsReopen()
+	}}.findViolationWith(Options{UsesService: true}))
+}

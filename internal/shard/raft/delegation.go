@@ -31,19 +31,22 @@ type delegation struct {
 }
 
 // keepsGrant reports whether the handler of message neither votes nor adopts a term.
-func keepsGrant(message *Message, term Term) bool {
+func (n *localNode) keepsGrant(message *Message) bool {
 	switch message.Type {
+	case MessageVote:
+		// The promise refuses the request, unless the release in it ends that promise.
+		return n.isPromised() && message.Release.Term < n.promise.term
 	case MessagePreVote, MessageProbe, MessagePing, MessagePingResponse, MessageLeaderSilent, MessageLeaderHeard:
 		return true
 	case MessageAppend, MessageAppendResponse, MessageQuery, MessageQueryResponse, MessageProbeResponse, MessageSnapshotResponse:
-		return message.Term <= term
+		return message.Term <= n.state.Term
 	}
 	return false
 }
 
 // prepareMessage precedes the handler of message.
 func (d *delegation) prepareMessage(message *Message) {
-	if !keepsGrant(message, d.core.state.Term) && !defect.GrantKeptInNewTerm {
+	if !d.core.keepsGrant(message) && !defect.GrantKeptInNewTerm {
 		d.closeGrant()
 	} else if message.Type != MessageQuery || !defect.QuerySkipsConsumption {
 		d.consumeProgress()
