@@ -8,5 +8,26 @@ The leader released to that holder, and the receivers ignored the append of a re
 A takeover after a handover now derives that limit from the longest promise. **Cost:** with `fast`, a successor that really lacks a majority is replaced after 1 s, the limit of any takeover, instead of 0.25 s.
 `TestHoldersOfALongTailDoNotHandOverForever` fails without the fix.
 
-**Open:** the cycle remains if one append outlasts the promise with `fast` (seen at 150 KB/s), or E/4 with the default timing (75 KB/s). `TestKnownIssueLongTailIsNeverCommittedOnVeryNarrowLinks` shows both.
-Three limits would have to grow with each failed takeover: this one, that of the takeover and that of the quorum. That was not attempted.
+## Narrower links
+
+The cycle remained if one append outlasted the promise with `fast` (200 KB/s), or E/4 with the default timing (75 KB/s). A leader likewise stepped down during each copy of a snapshot whose chunks outlasted its limits.
+
+| Cause | Fix |
+|---|---|
+| Until a message has arrived, a narrow link looks like a broken one, and the limits for a stalled commit, a takeover and the quorum were fixed | After two takeovers without a commit, a long tail counts as a copy, like a snapshot: deliveries count as answers, and slowness causes no handover. Each further failure doubles the limits, up to 30 s |
+| A follower dropped a chunk that arrived after its promise had expired, and an incomplete snapshot after E | It takes chunks from the leader of its term until a release, and keeps them for at least 30 s |
+
+These are the simulator's seconds until the commit of 250 KiB. Before the fix, none of the bold cases committed within two election timeouts plus the transfer.
+
+| Link, KB/s | 200 | 150 | 100 | 75 | 50 | 30 | 15 |
+|---|---|---|---|---|---|---|---|
+| `fast` | **5.0** | **8.8** | **11** | **16** | **28** | **45** | 23 |
+| Default | 1.4 | 1.8 | 2.7 | **12** | **19** | **27** | Not in 217 |
+
+On processes with `fixed-1s`, a snapshot of 16 MiB at 400 KB/s gave a leader's read after 48 s in two runs, and none in 94 s without the fix. The script of that known issue allowed 31 s, less than the 42 s of the copy, so a test in the simulator replaces it.
+
+**Tests.** `TestRepeatedTakeoverWaitsLongerForALongTail` and `TestRepeatedTakeoverWaitsLongerForAChunk` fail without the fix.
+
+**Cost.** After several failed takeovers, a leader that can send but not receive during such a copy keeps its followers' promises for up to 21 s instead of 0.7 E.
+
+**Open.** The failed takeovers take time, and a message that needs over 15 s can still restart without end. Larger limits would prolong the cost above, and smaller messages need a new peer protocol. `TestKnownIssueLongTailIsCommittedLateOnVeryNarrowLinks` shows the delay.

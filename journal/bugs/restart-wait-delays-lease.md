@@ -22,6 +22,7 @@ By then the shard had approved 70 after 60 on a limit of 100, whereas 0.4.0 was 
 ## Rejected
 
 - Counting both timeouts from the start of the process: after a long load, a node would not wait for a holder that loads a little longer.
+- Overlapping the wait with the load in any other way: a holder that starts just under E after the load must still prevent the first commit. No lease can then precede the load plus E and a takeover, whatever runs earlier.
 - Only early pre-votes: they gain 0.9 s, and up to 1.1 s were missing.
 
 ## Tests

@@ -17,5 +17,5 @@ Exempting only the missing lease fixed one of eight failing rates in the simulat
 **Cost.** A successor on narrow links finishes its copy even if another holder would be faster. A transfer to a failed follower keeps its buffers for E instead of E/2.
 
 **What remains.** At least two chunks of 256 KiB are in flight. If a heartbeat waits too long behind them, the leader loses its quorum, and the transfer restarts without end.
-In the simulator that happens at 800 KB/s but not 900 KB/s with `fast`, and at 70 KB/s but not 100 KB/s by default. `snapshot_exceeds_quorum_timeout.py` shows it on real processes, also with a048044.
+In the simulator that happens at 800 KB/s but not 900 KB/s with `fast`, and at 70 KB/s but not 100 KB/s by default. Real processes showed it too, also with a048044. It was [fixed later](holders-of-a-long-tail-hand-over-forever.md#narrower-links).
 Two changes were considered and not tried. A smaller window would slow every transfer over a long round trip. A leader that kept its term for a snapshot could hold back a better majority for the whole copy.

@@ -9,6 +9,6 @@
 | The window opened only if a round trip was shorter than a heartbeat interval, so one chunk was sent in each | Until the first commit, the window's period is twice the shortest round trip, up to E/4 |
 
 On processes, the first leader now keeps its term, and has a lease 59.5 s after the failure. Writing the snapshot of about 32 MiB takes 3.6 s, and sending it 40 s, because the event loop reads
-256 KiB from a peer in each iteration. P5 excludes that copy. A catch-up under lag that no takeover waits for still sends one chunk in each round trip.
+256 KiB from a peer in each iteration. That was [shortened later](lag-bounds-snapshot-rate.md). A catch-up under lag that no takeover waits for still sends one chunk in each round trip.
 
 `TestEncodingOfASnapshotExtendsATakeoverUnderLag` and `TestLaggingTakeoverCompletesItsSnapshotInOneTerm` fail without the fix.

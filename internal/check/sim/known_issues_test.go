@@ -71,11 +71,23 @@ func TestKnownIssueLongLoadDelaysTheLeaseOfALaggingMajority(t *testing.T) {
 }
 
 // journal/bugs/holders-of-a-long-tail-hand-over-forever.md
-func TestKnownIssueLongTailIsNeverCommittedOnVeryNarrowLinks(t *testing.T) {
+func TestKnownIssueLongTailIsCommittedLateOnVeryNarrowLinks(t *testing.T) {
 	t.Parallel()
-	require.False(t, commitsLongTail(t, newAdaptiveTiming(), 150e3))
-	require.True(t, commitsLongTail(t, raft.NewDefaultTiming(), 150e3))
-	require.False(t, commitsLongTail(t, raft.NewDefaultTiming(), 75e3))
+	timing := newAdaptiveTiming()
+	require.False(t, commitsLongTail(t, timing, 30e3, 2*timing.ElectionTimeout))
+}
+
+// journal/bugs/lag-bounds-snapshot-rate.md
+func TestKnownIssueSnapshotDelaysTheLeaseOfALaggingMajority(t *testing.T) {
+	t.Parallel()
+	runWithOutdatedMinority(t, raft.NewDefaultTiming(), 32<<20, func(c *cluster) {
+		c.nodes[0].endProcess(exitPowerLoss, never)
+		c.nodes[4].endProcess(exitPowerLoss, never)
+		c.healLinks()
+		c.lagAllNodes(reportedLoopLag)
+		require.False(t, c.runUntil(c.scaleTimeout(2), c.hasServingNode))
+		c.requireService(t, c.scaleTimeout(2))
+	})
 }
 
 // journal/bugs/fast-clock-verdict-delays-lease.md
@@ -176,7 +188,7 @@ func TestKnownIssueOnsetOfLagInterruptsTheLeaseOfTheFastProfile(t *testing.T) {
 func TestKnownIssueRareSeedsMissATimeLimit(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
-		"catch-up on a full link": 1000090613381, "leader with three faults": 1000090573743, "reads without a leader": 1000090569721, "removed member": 90038986,
+		"catch-up on a full link": 1000090613381, "leader with three faults": 1000090573743, "reads without a leader": 1000090569721,
 	} {
 		t.Run(name, func(t *testing.T) {
 			violation := Run(seed, Options{}).Violation

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,18 @@ import (
 
 // runSnapshotTakeover runs check once nodes 1 and 2 hold the data, node 3 is down, and nodes 4 and 5 need a snapshot at linkRate.
 func runSnapshotTakeover(t *testing.T, timing raft.Timing, dataSize int, linkRate float64, check func(c *cluster)) {
+	t.Helper()
+	runWithOutdatedMinority(t, timing, dataSize, func(c *cluster) {
+		c.nodes[2].endProcess(exitPowerLoss, never)
+		c.runFor(c.scaleTimeout(2))
+		c.healLinks()
+		c.limitLinks(linkRate, time.Millisecond)
+		check(c)
+	})
+}
+
+// runWithOutdatedMinority runs check once node 1 leads, and nodes 4 and 5 are cut off and need a snapshot.
+func runWithOutdatedMinority(t *testing.T, timing raft.Timing, dataSize int, check func(c *cluster)) {
 	t.Helper()
 	const valueSize = 32 << 10
 	c := newCluster(1, settings{
@@ -26,10 +39,6 @@ func runSnapshotTakeover(t *testing.T, timing raft.Timing, dataSize int, linkRat
 		c.partitionSide(c.nodes[3:], never)
 		c.runFor(c.scaleTimeout(2))
 		c.storeFullSnapshot(catchUpCase{keyCount: dataSize / valueSize, valueSize: valueSize, writeRate: 8e6})
-		c.nodes[2].endProcess(exitPowerLoss, never)
-		c.runFor(c.scaleTimeout(2))
-		c.healLinks()
-		c.limitLinks(linkRate, time.Millisecond)
 		check(c)
 	}))
 }
@@ -93,4 +102,26 @@ func TestTakeoverKeepsItsTermWhileAMajorityStoresChunks(t *testing.T) {
 			c.requireService(t, c.scaleTimeout(30))
 		})
 	}
+}
+
+// One chunk outlasts the promise, the quorum timeout or the whole election timeout.
+func TestRepeatedTakeoverWaitsLongerForAChunk(t *testing.T) {
+	const dataSize = 4 << 20
+	fixedTiming := raft.Timing{ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005, MaxClockPause: 700 * time.Millisecond, HeartbeatInterval: 25 * time.Millisecond}
+	for linkRate, timing := range map[float64]raft.Timing{400e3: fixedTiming, 100e3: fixedTiming, 30e3: raft.NewDefaultTiming()} {
+		t.Run(fmt.Sprint(linkRate), func(t *testing.T) {
+			t.Parallel()
+			runSnapshotTakeover(t, timing, dataSize, linkRate, func(c *cluster) {
+				c.requireService(t, c.scaleTimeout(2)+2*computeTransferTime(dataSize, linkRate))
+			})
+		})
+	}
+}
+
+func TestLaggingMajorityCopiesItsSnapshotWithinTwoTimeouts(t *testing.T) {
+	t.Parallel()
+	runSnapshotTakeover(t, raft.NewDefaultTiming(), 32<<20, 1e9, func(c *cluster) {
+		c.lagAllNodes(reportedLoopLag)
+		c.requireService(t, c.scaleTimeout(2))
+	})
 }

@@ -52,9 +52,9 @@ func (p *Policy) observeCommits() {
 
 // mustFinishSnapshot reports whether this node must not hand over because it seems slow. A snapshot delays its
 // sender's heartbeats and restarts in each term, so only the first sender may try another node. The core still
-// ends a takeover that makes no progress for an election timeout.
+// ends a takeover that makes no progress for an election timeout. The same holds for any copy that has failed repeatedly.
 func (p *Policy) mustFinishSnapshot() bool {
-	return p.leader.IsTakeoverAfterTransfer && slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
+	return p.leader.RepeatedCopyTimeout > 0 || p.leader.IsTakeoverAfterTransfer && slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
 		!p.isMajority(true, func(voter raft.VoterView) bool { return voter.IsResponsive && !voter.IsBehindLog })
 }
 
@@ -68,7 +68,7 @@ func (p *Policy) canEndCommitStall(voter raft.VoterView) bool {
 		return false
 	case p.mustFinishSnapshot():
 		// A receiver with a stalled disk reports a busy job, which the core counts as progress.
-		return reachesOtherMajority && voter.ReachesOtherVoterWithinLog && p.now.Raw.Sub(stall.startTime) >= p.options.Timing.ElectionTimeout/2
+		return reachesOtherMajority && voter.ReachesOtherVoterWithinLog && p.now.Raw.Sub(stall.startTime) >= max(p.options.Timing.ElectionTimeout, p.leader.RepeatedCopyTimeout)/2
 	case reachesOtherMajority && (stall.isOverdue || p.leader.CanServe || stall.isSendingSnapshot):
 		// Otherwise a snapshot has just been installed, and the commit is closer than another election.
 		return true

@@ -128,13 +128,13 @@ func (c *Core) NeedsSnapshot(peer NodeID) bool {
 }
 
 // CanContinueSnapshot is NeedsSnapshot for a transfer that has begun. Its chunks delay the heartbeats,
-// so peer may be silent for as long as it keeps an incomplete snapshot, and a stored chunk counts as a response.
+// so peer may be silent for an election timeout or the timeout of a takeover's copy, and a stored chunk counts as a response.
 func (c *Core) CanContinueSnapshot(peer NodeID) bool {
 	follower := c.findFollower(peer)
 	if follower == nil || !c.leader.isBehindLog(follower) || c.leader.isUpgradeRequired(follower) {
 		return false
 	}
-	since := c.now.Raw.Add(-c.config.Timing.ElectionTimeout)
+	since := c.now.Raw.Add(-max(c.config.Timing.ElectionTimeout, c.leader.getCopyTimeout()))
 	return follower.lastResponse > since || follower.delivered.size > 0 && follower.delivered.time > since
 }
 

@@ -28,6 +28,12 @@ type followerState struct {
 // hasReceivedAppend reports whether this node follows, or has followed, the leader of its term.
 func (c *Core) hasReceivedAppend() bool { return c.follower.leader != None }
 
+// IsTermLeader reports whether peer leads the current term, and is not known to have released it. Unlike
+// GetLeader, it outlasts the promise, which can expire while one large message arrives.
+func (c *Core) IsTermLeader(peer NodeID) bool {
+	return peer == c.follower.leader && c.state.Term > c.release.newest.Term
+}
+
 func (c *Core) handleAppend(message *Message) {
 	request := message.Append
 	if message.Term < c.state.Term {

@@ -31,6 +31,8 @@ type leaderState struct {
 	undelegableIndex Index
 	// followsTransfer is true if the previous leader named a successor.
 	followsTransfer bool
+	// failedTakeoverCount is the number of earlier terms in the log that are not known to have committed anything.
+	failedTakeoverCount int
 	// isStateUnconfirmed is set by SetStateConfirmed.
 	isStateUnconfirmed bool
 
@@ -91,6 +93,7 @@ func (c *Core) becomeLeader(result electionResult) {
 		heartbeatTime:   c.now.Raw.Add(timing.HeartbeatInterval),
 		logClock:        logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
 	}
+	c.leader.failedTakeoverCount = c.log.countUncommittedTerms()
 	c.leader.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {
 		// From here on the log defines the membership, whatever the configuration says.

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -44,19 +43,7 @@ func (l *leaderState) getQuorumDeadline() clock.Instant {
 	if l.round-check.round < minUnconfirmedRoundCount {
 		timeout = max(timeout, l.config.RequestTimeout)
 	}
-	return max(check.time.Add(timeout-check.delay), l.getSnapshotDeadline())
-}
-
-// getSnapshotDeadline replaces the quorum deadline of a takeover that needs a snapshot. Its chunks delay the rounds, and
-// it would start again in the next term. So a stored chunk counts as an answer, with the longest quorum timeout.
-func (l *leaderState) getSnapshotDeadline() clock.Instant {
-	if !l.needsSnapshotForTakeover() {
-		return beginning
-	}
-	answerTime := computeQuorumValue(l, l.now.Raw, func(follower *progress) clock.Instant {
-		return max(follower.lastResponse, follower.delivered.time)
-	})
-	return answerTime.Add(l.config.Timing.ComputeQuorumTimeout())
+	return max(check.time.Add(timeout-check.delay), l.getCopyDeadline())
 }
 
 // GetServingRemaining returns for how long this node counts as serving without another confirmed round.
@@ -68,17 +55,4 @@ func (c *Core) GetServingRemaining(now clock.Reading) time.Duration {
 		remaining = max(remaining, c.leader.quorum.time.Add(maxHeartbeatCount*c.config.Timing.HeartbeatInterval).Sub(now.Raw))
 	}
 	return remaining
-}
-
-func (l *leaderState) needsSnapshotForTakeover() bool {
-	return l.log.commit < l.firstIndex && slices.ContainsFunc(l.followers, l.isBehindLog) &&
-		!l.isMajority(true, func(follower *progress) bool { return l.isResponsive(follower) && !l.isBehindLog(follower) })
-}
-
-// getTakeoverTimeout returns for how long a takeover may make no progress. One chunk can take far longer than the round trips before it.
-func (l *leaderState) getTakeoverTimeout() time.Duration {
-	if l.needsSnapshotForTakeover() {
-		return l.config.Timing.ElectionTimeout
-	}
-	return l.GetCurrentTimeout()
 }

@@ -16,6 +16,8 @@ type LeaderView struct {
 	CanServe bool
 	// IsTakeoverAfterTransfer is true until the first commit of the term, if the previous leader named a successor.
 	IsTakeoverAfterTransfer bool
+	// RepeatedCopyTimeout, unless 0, is for how long a copy that has failed in earlier takeovers may deliver nothing.
+	RepeatedCopyTimeout time.Duration
 	// IsClockStopped is true once the clocks have stood still for the quorum timeout, or run too slowly for a lease.
 	IsClockStopped bool
 	// WriteDuration is the age of the log write in flight, or 0. OperationDuration is that of
@@ -37,6 +39,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
 		Pause: c.ping.pauses.getPause(now.Raw), CommitIndex: c.log.commit, IsTakeoverAfterTransfer: c.leader.followsTransfer && c.log.commit < c.leader.firstIndex,
+		RepeatedCopyTimeout: c.leader.getRepeatedCopyTimeout(),
 	}
 }
 

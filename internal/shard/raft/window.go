@@ -41,12 +41,16 @@ func (c *Core) GetWindowPeriod(peer NodeID) time.Duration {
 	return 0
 }
 
-// getWindowPeriod grows with the shortest round trip while the shard waits for its first commit. Under lag, the
+func (l *leaderState) getMinWindowPeriod() time.Duration {
+	return max(l.config.Timing.HeartbeatInterval, minWindowPeriod)
+}
+
+// getWindowPeriod grows with the shortest round trip, which omits the disk, while the shard waits for its first commit. Under lag, the
 // window would otherwise stay at one message. No lease exists yet that the delay of the heartbeats could end.
 func (l *leaderState) getWindowPeriod(follower *progress) time.Duration {
-	period := max(l.config.Timing.HeartbeatInterval, minWindowPeriod)
+	period := l.getMinWindowPeriod()
 	if l.log.commit < l.firstIndex {
-		period = max(period, min(2*follower.minRoundTrip, l.scaleTimeout(maxWindowPeriodDivisor)))
+		period = max(period, min(4*follower.minRoundTrip, l.scaleTimeout(maxWindowPeriodDivisor)))
 	}
 	return period
 }
@@ -79,12 +83,18 @@ func (l *leaderState) hasWindowSpace(follower *progress) bool {
 // hasLogSpace reports whether this node may merge entries from a peer.
 func (n *localNode) hasLogSpace() bool { return n.GetUnsyncedSize() < maxUnsyncedSize }
 
-// GetWindowSize returns how many bytes of a snapshot may await the acknowledgement of peer.
+// GetWindowSize returns how many bytes of a snapshot may await the acknowledgement of peer. If the round trip determines the period,
+// the window is twice as large, because it would otherwise grow by less than half in each round trip.
 func (c *Core) GetWindowSize(peer NodeID) int {
-	if follower := c.findFollower(peer); follower != nil {
-		return c.leader.computeWindowSize(follower)
+	follower := c.findFollower(peer)
+	if follower == nil {
+		return 0
 	}
-	return 0
+	size := c.leader.computeWindowSize(follower)
+	if c.leader.getWindowPeriod(follower) > c.leader.getMinWindowPeriod() {
+		size = min(2*size-maxAppendSize, MaxWindowSize)
+	}
+	return size
 }
 
 // GetNextRound returns the round that follows every message sent so far. The node must lead.

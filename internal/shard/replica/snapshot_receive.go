@@ -22,11 +22,16 @@ type receiveTask struct {
 	job
 	state *kv.State
 	file  snapshotFile
+	// metadata and responder are those of the last queued chunk.
+	metadata  raft.SnapshotMetadata
+	responder snapshotResponder
 	// nextSequence is the first chunk that is not stored. queue holds the chunks from there on that have arrived.
 	nextSequence uint64
 	queue        map[uint64]snapshotChunk
 	queueSize    int
 	deadline     clock.Instant
+	// jobChunkCount is the last result of computeJobChunkCount.
+	jobChunkCount int
 	// isComplete is true while the last chunk is being stored. A snapshot holds only committed state, so
 	// the task then outlasts its deadline, its term and newer transfers.
 	isComplete bool
@@ -87,7 +92,7 @@ func (s snapshotResponder) sendResponse(sequence uint64, isRejected bool) {
 
 func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	chunk := message.Snapshot
-	if !r.isLoaded || message.Term != r.core.GetTerm() || message.From != r.core.GetLeader() {
+	if !r.isLoaded || message.Term != r.core.GetTerm() || !r.core.IsTermLeader(message.From) {
 		return
 	}
 	// A delayed append, from before the feature version rose, may have introduced the leader.
@@ -112,9 +117,9 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 		responder.sendResponse(task.nextSequence-1, false)
 		return
 	}
-	task.deadline = r.options.Clock.Now().Raw.Add(r.options.Timing.ElectionTimeout)
+	task.deadline = r.options.Clock.Now().Raw.Add(max(r.options.Timing.ElectionTimeout, raft.MaxCopyTimeout))
 	task.queueChunk(chunk)
-	r.storeChunks(task, chunk.Metadata, responder)
+	task.metadata, task.responder = chunk.Metadata, responder
 }
 
 func (r *Replica) reportBusyJob(responder snapshotResponder) {
@@ -130,7 +135,7 @@ func (r *Replica) reportBusyJob(responder snapshotResponder) {
 func (r *Replica) beginReceive(message *raft.Message) {
 	r.endReceive()
 	r.endSnapshot()
-	task := &receiveTask{state: r.newState(), queue: map[uint64]snapshotChunk{}}
+	task := &receiveTask{state: r.newState(), queue: map[uint64]snapshotChunk{}, jobChunkCount: chunksPerJob}
 	task.cleanUp = func() {
 		task.file.abortFile()
 		task.state.Close()
@@ -139,8 +144,9 @@ func (r *Replica) beginReceive(message *raft.Message) {
 }
 
 // storeChunks stores the queued chunks, and acknowledges the last.
-func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata, responder snapshotResponder) {
-	chunks := task.listNextChunks(chunksPerJob * r.options.SnapshotChunkSize)
+func (r *Replica) storeChunks(task *receiveTask) {
+	metadata, responder := task.metadata, task.responder
+	chunks := task.listNextChunks(task.jobChunkCount * r.options.SnapshotChunkSize)
 	if task.isBusy || len(chunks) == 0 {
 		return
 	}
@@ -175,8 +181,8 @@ func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata,
 			r.installSnapshot(task, metadata)
 		default:
 			task.markStored(chunks)
+			task.jobChunkCount = r.computeJobChunkCount(&task.job, len(chunks))
 			responder.sendResponse(task.nextSequence-1, false)
-			r.storeChunks(task, metadata, responder)
 		}
 	})
 }
@@ -209,7 +215,8 @@ func (r *Replica) isReceiverEpochCurrent() bool {
 	return r.receiver.term.GetEpoch() == r.core.GetTerm().GetEpoch()
 }
 
-// advanceReceiver drops an incomplete transfer whose sender no longer leads, and returns when it next has to run.
+// advanceReceiver drops an incomplete transfer whose sender no longer leads, or else stores the chunks of this iteration in
+// one job. It returns when it next has to run.
 func (r *Replica) advanceReceiver() clock.Instant {
 	task := r.receiver.current
 	if task == nil || task.isComplete && r.isReceiverEpochCurrent() {
@@ -219,5 +226,6 @@ func (r *Replica) advanceReceiver() clock.Instant {
 		r.endReceive()
 		return clock.Never
 	}
+	r.storeChunks(task)
 	return task.deadline
 }

@@ -5,14 +5,30 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// chunksPerJob bounds, in units of Options.SnapshotChunkSize, what one disk job of a transfer reads or writes.
-const chunksPerJob = 8
+// One disk job of a transfer reads or writes about chunksPerJob times Options.SnapshotChunkSize. A lagging event loop starts
+// few jobs, so after one of minLongJobDuration or more the next may be larger, up to the election timeout / jobDurationDivisor.
+const (
+	chunksPerJob       = 8
+	maxChunksPerJob    = raft.MaxWindowSize / defaultSnapshotChunkSize
+	minLongJobDuration = 50 * time.Millisecond
+	jobDurationDivisor = 8
+)
+
+// computeJobChunkCount returns the size of the next job of task, whose last has just completed chunkCount chunks.
+func (r *Replica) computeJobChunkCount(task *job, chunkCount int) int {
+	duration := r.options.Clock.Now().Raw.Sub(task.stepStart)
+	if duration < minLongJobDuration {
+		return chunksPerJob
+	}
+	return min(max(int(time.Duration(chunkCount)*r.options.Timing.ElectionTimeout/jobDurationDivisor/duration), chunksPerJob), maxChunksPerJob)
+}
 
 // snapshotSender streams the adopted snapshot file to one follower, within the follower's window.
 // Acknowledgements are cumulative, and a loss is repaired by sending again from the oldest chunk.
@@ -24,6 +40,8 @@ type snapshotSender struct {
 	// chunks are read and not acknowledged. The first sentCount of them are in flight.
 	chunks    []snapshotChunk
 	sentCount int
+	// jobChunkCount is the last result of computeJobChunkCount, or 0.
+	jobChunkCount int
 	// isPipelined is false, and only one chunk is in flight, until the follower has accepted the transfer.
 	isPipelined bool
 	// round follows the last chunk that was sent. Until the follower acknowledges it, the link is only slow.
@@ -110,9 +128,10 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 		sender.round = r.core.GetNextRound()
 		r.postponeResend(sender)
 	}
-	isExhausted := measureChunks(sender.chunks[sender.sentCount:]) < chunksPerJob*r.options.SnapshotChunkSize
+	jobSize := max(chunksPerJob, min(sender.jobChunkCount, r.core.GetWindowSize(peer)/defaultSnapshotChunkSize)) * r.options.SnapshotChunkSize
+	isExhausted := measureChunks(sender.chunks[sender.sentCount:]) < jobSize
 	if isExhausted && !sender.isBusy && !includesLastChunk(sender.chunks) {
-		r.readChunks(sender)
+		r.readChunks(sender, jobSize)
 	}
 }
 
@@ -162,7 +181,7 @@ func (r *Replica) startSender(peer raft.NodeID) {
 	r.senders = append(r.senders, sender)
 }
 
-func (r *Replica) readChunks(sender *snapshotSender) {
+func (r *Replica) readChunks(sender *snapshotSender, jobSize int) {
 	index := sender.message.Snapshot.Metadata.Index
 	var chunks []snapshotChunk
 	r.runStep(&sender.job, func() (err error) {
@@ -171,7 +190,7 @@ func (r *Replica) readChunks(sender *snapshotSender) {
 				return err
 			}
 		}
-		for !includesLastChunk(chunks) && measureChunks(chunks) < chunksPerJob*r.options.SnapshotChunkSize {
+		for !includesLastChunk(chunks) && measureChunks(chunks) < jobSize {
 			data, err := sender.reader.ReadChunk(nil)
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
@@ -190,6 +209,7 @@ func (r *Replica) readChunks(sender *snapshotSender) {
 			r.replaceDamagedSnapshot(index, err)
 		case !r.checkFailure(err):
 			sender.message.Snapshot.Metadata, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
+			sender.jobChunkCount = r.computeJobChunkCount(&sender.job, len(chunks))
 		}
 	})
 }

@@ -32,6 +32,8 @@ const (
 type budgets struct {
 	input, output, handler int
 	refillSize             int
+	// peerInput is for the repeated reads of peers in a lagging loop, without which the lag would bound the rate of a snapshot.
+	peerInput int
 	// Bytes only estimate the work of handlers, so it also ends at handlerDeadline, which is handlerDuration after
 	// its start, or 0 before. Otherwise slow work would raise the lag, and with it the next budget.
 	handlerDuration, handlerDeadline time.Duration
@@ -40,6 +42,7 @@ type budgets struct {
 func (b *budgets) refillBudgets(lag time.Duration) {
 	size := BudgetSize * int(min(max(lag/budgetPeriod, 1), maxBudgetFactor))
 	b.input, b.output, b.handler = min(b.input, 0)+size, min(b.output, 0)+size, min(b.handler, 0)+size
+	b.peerInput = size
 	b.refillSize, b.handlerDuration, b.handlerDeadline = size, max(lag/handlerLagDivisor, budgetPeriod), 0
 }
 

@@ -248,7 +248,7 @@ func (c *Conn) updateInterest() {
 	}
 }
 
-// readInput reads at most once in an iteration. After a pause it lets the handler consume the
+// readInput reads at most once in an iteration, except from a peer of a lagging loop. After a pause it lets the handler consume the
 // kept bytes first, so that they cannot accumulate.
 func (c *Conn) readInput() {
 	iteration := c.loop.meter.iterationCount + 1
@@ -259,6 +259,13 @@ func (c *Conn) readInput() {
 		return
 	}
 	c.readIteration = iteration
+	for c.readSocket() && c.priority == PriorityPeer && c.loop.isLagging && c.loop.budgets.peerInput > 0 && c.state == stateOpen && c.canRead() && !c.isResumed {
+		c.loop.budgets.peerInput -= peerReadSize
+	}
+}
+
+// readSocket reads once, and reports whether that has filled the buffer.
+func (c *Conn) readSocket() (isFull bool) {
 	buffer := c.loop.readBuffer
 	if c.priority == PriorityClient || c.isInHandshake() {
 		buffer = buffer[:c.loop.clientReadSize]
@@ -288,6 +295,7 @@ func (c *Conn) readInput() {
 		c.acceptInput(buffer[:size])
 	}
 	c.isBulkReader = max(size, len(c.keptInput)) >= BulkSize && c.usesBudgets
+	return size == len(buffer)
 }
 
 func (c *Conn) acceptInput(input []byte) {

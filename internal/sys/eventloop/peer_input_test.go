@@ -38,3 +38,25 @@ func TestPeerInputPrecedesLaterRequestWithinIteration(t *testing.T) {
 	loop.WaitUntil("all input has arrived", func() bool { return len(order) == 5 })
 	require.Equal(t, "1p122", string(order))
 }
+
+func TestLaggingLoopReadsAPeerRepeatedly(t *testing.T) {
+	const totalSize, singleReadSize = 8 << 20, 256 << 10
+	loop := looptest.Start(t)
+	var receivedSize, iterationSize, maxIterationSize int
+	endIteration := func() {
+		maxIterationSize, iterationSize = max(maxIterationSize, iterationSize), 0
+		time.Sleep(60 * time.Millisecond)
+	}
+	server := startServer(loop, eventloop.PriorityPeer, func(conn *eventloop.Conn, input []byte) int {
+		// Tasks run after the input of peers, in the same iteration.
+		if iterationSize == 0 {
+			conn.GetLoop().Post(endIteration)
+		}
+		receivedSize, iterationSize = receivedSize+len(input), iterationSize+len(input)
+		return len(input)
+	})
+	_, err := dialServer(t, server.address).Write(make([]byte, totalSize))
+	require.NoError(t, err)
+	loop.WaitUntil("all input has arrived", func() bool { return receivedSize == totalSize && iterationSize == 0 })
+	require.Greater(t, maxIterationSize, 2*singleReadSize)
+}
