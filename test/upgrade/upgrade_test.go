@@ -70,11 +70,11 @@ func upgradeMachine(c *cluster, machine string, binary binaryPath) {
 	c.waitForCatchUp()
 }
 
-// requireReleasedBackupFailure verifies that a command which cannot read limits and holds leaves no backup that looks complete.
+// requireReleasedBackupFailure verifies that a command which cannot read the newest records leaves no backup that looks complete.
 func requireReleasedBackupFailure(c *cluster, released binaryPath) {
 	directory := c.t.TempDir()
 	_, err := c.runCommand(released, "backup", "--output", directory)
-	require.ErrorContains(c.t, err, "snapshot version 3 is not the supported version 1")
+	require.ErrorContains(c.t, err, "snapshot version 4 is not ")
 	require.NoFileExists(c.t, filepath.Join(directory, "manifest.json"))
 }
 
@@ -105,9 +105,7 @@ func upgradeUnderLoadAndFaults(t *testing.T, released, current binaryPath) {
 
 	upgradeMachine(c, machineNames[lastIndex], current)
 	c.waitForNewestFeatureVersion()
-	if releasedFeatureVersion < raft.FeatureVersionPayments {
-		requireReleasedBackupFailure(c, released)
-	}
+	requireReleasedBackupFailure(c, released)
 	injectFaults(c, current, machineNames[0], machineNames[1])
 	c.transferLeaders(released, machineNames[1])
 	crashMachines(c, machineNames...)
