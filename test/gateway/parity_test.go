@@ -114,7 +114,6 @@ func startParitySamples(t *testing.T, address string, version int, prefix string
 
 // The samples are in flight at a paused leader when it dies. Only a write without a request ID may then be uncertain.
 func TestEveryCommandHasTheReplyOfANodeAcrossAKillOfTheLeader(t *testing.T) {
-	testcluster.UseMemoryFileSystem(t)
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 5, Profile: topology.ProfileDefault, Arguments: []string{"--rebalance-delay", "1h"}})
 	ctx, address := testcluster.NewContext(t), startGateway(t, cluster).address
 	stock := redis.NewClient(&redis.Options{Addr: address})

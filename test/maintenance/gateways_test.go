@@ -86,7 +86,6 @@ func waitForGatewayCheck(t *testing.T, cluster *topology.Cluster, name string, e
 }
 
 func TestGatewayServesThroughRestartsAndAReload(t *testing.T) {
-	testcluster.UseMemoryFileSystem(t)
 	clusterFile, machines := startMachines(t, 1, false)
 	cluster := loadCluster(t, clusterFile)
 	processID := waitForGateway(t, cluster, "m2", 0)
@@ -110,7 +109,6 @@ func TestGatewayServesThroughRestartsAndAReload(t *testing.T) {
 }
 
 func TestRestartTurnsGatewaysOffAndOn(t *testing.T) {
-	testcluster.UseMemoryFileSystem(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	without := *cluster.Topology
 	without.GatewayPort = 0
@@ -150,7 +148,6 @@ func TestFaultsOfAMachineIncludeItsGateway(t *testing.T) {
 }
 
 func TestJoinedMachineRunsAGateway(t *testing.T) {
-	testcluster.UseMemoryFileSystem(t)
 	firstFile, _ := startMachines(t, 1, false)
 	operatorFile := filepath.Join(filepath.Dir(firstFile), "operator.toml")
 	require.NoError(t, os.WriteFile(operatorFile, loadCluster(t, firstFile).Format(), 0o600))
