@@ -36,6 +36,7 @@ Other loads shared the host and its disk, so these figures only bound the cost.
 | With a consumer | 19, 18, 4 | 1.27, 1.08, 1.42 | 4.4, 4.2, 2.1 | 2.5, 2.4, 1.2 | 23, 1,920, 17 | 29, 1,610, 26 |
 
 CPU time and read p99 follow the steal time, so the runs cannot resolve a difference of 10%. The second runs with the feed share one cluster, whose writes stalled while its reads did not. The cause was not found: the shared disk and that cluster's snapshots are both possible.
+Six later runs of 15 s with a consumer, on the code of 0.5.0, did not reproduce it: no debit took over 49 ms, and the mean sync took 1.3 to 2.0 ms. Three had full rings and no snapshot, and three half-full rings and six snapshots.
 
 ## Wrong guesses
 

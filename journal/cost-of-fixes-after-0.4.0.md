@@ -20,3 +20,9 @@ Two fixes cost other loads much more. Both were measured on a busy host, without
 |---|---|---|---|
 | Pipelined scripts on one connection to a gateway | 17,000 to 22,000 a second | 5,100 to 6,900 | A connection has at most 32 writes in flight that return stored values |
 | Pipelined payments of one card on an intermittently full shard, in 25 s | 523,000 replies | 148,000 | For 10 s after an `OOM`, they share no commit |
+
+Both costs remain. Each was examined by reasoning, and no alternative was built.
+
+- **Scripts** are bound by the commit latency: 32 in 3.4 ms gave 9,100 a second on one connection and 22,300 on four, against 42,900 and 53,800 with 0.4.0 (one run each, 4 x 5 nodes on two CPUs). Earlier replies say nothing about the next one, so a larger window
+  raises the bound on a connection's replies in proportion. Keeping that bound needs a new rule of the protocol: the gateway states a reply size with each script, and the node refuses a larger result before it proposes the effects.
+- **Payments on a full shard** could share commits only if a node executed no write behind an `OOM`, which costs a reconnect for each one, or if it remembered each `OOM`, which takes the memory that the shard lacks.

@@ -23,7 +23,11 @@ Two shards of five with the `fast` profile failed no read or debit in one trial 
 The generator lagged by up to 1.2 s in the burst.
 
 With 32 CPUs, `fast` and 2,000 clients on one shard, neither a killed machine nor a paused leader failed a request, in one trial each. But the slowest debit took 1.95 s,
-and 2 s after the pause the debit p99 was still 877 ms. The cause is not traced; all clients shared one process.
+and 2 s after the pause the debit p99 was still 877 ms. All clients shared one process.
+
+A later trace, with 2,000 clients in four processes on a busy host, found two storms of connections. The first follows the pause. The second follows the resume, also after a pause of 6 s, when the old leader answers the request that each client
+still has there. By the code, each then probes the new leader and refreshes its slot map. The new leader and two followers gain about 2,000 connections within a second, and reads become overdue again.
+[The listener's limit](bugs/busy-loop-starves-its-listener.md) adds to that: 417 debits failed with a pause of 2 s, and 19 with one of 6 s. On a less busy host, none failed in four runs, and the slowest took 1.1 to 1.3 s. Spreading those refreshes was not tried.
 
 ## Wrong guesses
 

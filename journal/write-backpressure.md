@@ -49,3 +49,5 @@ The gateway knows no client's deadline, so it refuses only by its retry timeout.
 
 - The steady client's read p99 during the burst is still about 180 ms for the key that it debits. For a key that nobody writes it was 41-64 ms at three times the capacity, against 10 ms without the burst. All five nodes share one CPU here, and admission allows 125 ms of backlog.
 - Stock clients that connect to nodes get no markers.
+- The steady client beside 2,000 others is refused because it has the most writes in flight, so it gets markers like any bulk sender. With 40,000 debits/s for 4 s it lost 0 to 529 of 2,200 in eight runs, and 97% of the losses were `ErrOverloaded`, without an effect.
+  It sent 200 a second and each other client 20, so equal shares of the capacity would refuse it too. With a quarter of the nodes' CPU and 30,000 debits/s, it lost every debit for 4 s: 2,000 windows of the minimum size then hold about 2 s of work. No fix was tried.

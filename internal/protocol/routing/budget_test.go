@@ -131,3 +131,33 @@ func TestReadsLeaveSlowReplicasForASlowerLeader(t *testing.T) {
 	}
 	require.Less(t, replicaReadCount, 15)
 }
+
+// A shard gets these counts from each of 2,000 clients. They exclude the renewals of leases and deadlines, which fakeShard does not offer.
+func TestSmallClientBoundsItsConnectionsAndCommands(t *testing.T) {
+	const periodCount, readsPerWrite = 10, 16
+	s := newFakeShard(t, DefaultRetryTimeout)
+	s.hasLeaderWait = true
+	runPeriods := func() (socketCount, commandCount int) {
+		for range periodCount {
+			s.submitRequest(DeduplicatedWrite)
+			s.runSmallClient(readsPerWrite)
+		}
+		for _, node := range s.nodes {
+			socketCount += len(node.sockets)
+		}
+		return socketCount, s.countCommands("") - len(s.requests)
+	}
+	healthySocketCount, healthyCommandCount := runPeriods()
+	require.Equal(t, 2, healthySocketCount)
+	require.LessOrEqual(t, healthyCommandCount, 1)
+
+	s.pauseNode(s.leader, 2*time.Second)
+	pausedSocketCount, pausedCommandCount := runPeriods()
+	require.LessOrEqual(t, pausedSocketCount-healthySocketCount, 5)
+	require.LessOrEqual(t, pausedCommandCount-healthyCommandCount, 25)
+
+	socketCount, commandCount := runPeriods()
+	require.Equal(t, pausedSocketCount, socketCount)
+	require.Equal(t, pausedCommandCount, commandCount)
+	require.Less(t, s.getMaxLatency(s.requests...), 2*time.Second+MonitorInterval)
+}

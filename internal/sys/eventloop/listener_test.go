@@ -109,3 +109,45 @@ func TestBacklogShrinksOnlyWhileTheQueueStaysOccupied(t *testing.T) {
 	require.Equal(t, min(initialBacklog, overloadBacklog), acceptAndReadBacklog())
 	require.Equal(t, initialBacklog, acceptAndReadBacklog())
 }
+
+// The kernel reports the listener in every fifth iteration (journal/bugs/busy-loop-starves-its-listener.md).
+func TestKnownIssueBusyLoopStarvesItsListener(t *testing.T) {
+	const queuedCount, passCount, iterationsPerPass = 100, 4, 5
+	loop, err := New()
+	require.NoError(t, err)
+	defer loop.Close()
+	acceptedCount := 0
+	listener, err := loop.Listen("127.0.0.1:0", PriorityClient, func(*Conn) Handler {
+		acceptedCount++
+		return make(closeRecorder, 1)
+	})
+	require.NoError(t, err)
+	for range queuedCount {
+		socket, err := net.Dial("tcp", listener.GetAddress())
+		require.NoError(t, err)
+		defer socket.Close()
+	}
+	clocktest.WaitUntil(t, 20*time.Second, "all connections are queued", func() bool {
+		info, err := unix.GetsockoptTCPInfo(listener.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err == nil && info.Unacked == queuedCount
+	})
+	for range iterationsPerPass*maxEventCount - 1 {
+		fd, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+		require.NoError(t, err)
+		defer closeDescriptor(fd)
+		require.NoError(t, loop.WatchReadable(fd, func() {}))
+	}
+	iterationCount, wasLagging := 0, false
+	require.NoError(t, loop.Run(func() time.Duration {
+		if iterationCount++; iterationCount == passCount*iterationsPerPass {
+			loop.Stop()
+		}
+		wasLagging = wasLagging || loop.IsLagging()
+		time.Sleep(2500 * time.Microsecond)
+		return 0
+	}))
+	if wasLagging {
+		t.Skip("the host has delayed an iteration by slowIterationDuration, which raises the limit to maxLaggingAcceptCount")
+	}
+	require.LessOrEqual(t, acceptedCount, passCount*maxAcceptCount, "the known issue is fixed: expect queuedCount connections")
+}
