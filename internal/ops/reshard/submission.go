@@ -150,7 +150,7 @@ func addPlan(ctx context.Context, client *adminclient.Client, document *configur
 	if plan.StepCount = countSteps(document, &plan); plan.StepCount == 0 {
 		return 0, nil
 	}
-	if err := observed.checkMemory(document, plan.Moves); err != nil {
+	if err := cmp.Or(observed.checkFeatureVersions(plan.Moves), observed.checkMemory(document, plan.Moves)); err != nil {
 		return 0, err
 	}
 	document.LastMoveID = max(document.LastMoveID, configuration.AdoptionID)

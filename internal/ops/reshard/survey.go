@@ -26,13 +26,15 @@ type survey struct {
 	// dataSizes is indexed by shard. memoryLimit is the lowest of any node.
 	dataSizes   []int64
 	memoryLimit int64
+	// featureVersions has no entry for a shard that is starting.
+	featureVersions map[int]raft.FeatureVersion
 	// spareSizes holds the memory that each machine can still use, if it reports that.
 	spareSizes map[string]int64
 }
 
 // surveyShards returns an error unless every shard can take part in a move, and has the slots that document records.
 func surveyShards(ctx context.Context, client *adminclient.Client, document *configuration.Document) (survey, error) {
-	s, status := survey{memoryLimit: math.MaxInt64, spareSizes: map[string]int64{}}, client.GetClusterStatus(ctx)
+	s, status := survey{memoryLimit: math.MaxInt64, featureVersions: map[int]raft.FeatureVersion{}, spareSizes: map[string]int64{}}, client.GetClusterStatus(ctx)
 	if err := status.CheckServing(); err != nil {
 		return s, err
 	}
@@ -78,8 +80,20 @@ func (s *survey) addShard(shard adminclient.ShardStatus) error {
 		s.memoryLimit = min(s.memoryLimit, int64(member.Status.Counters["memory_limit_bytes"]))
 	}
 	leader := shard.FindLeaderMember().Status.Replica
+	s.featureVersions[shard.Shard] = leader.FeatureVersion
 	if s.dataSizes = append(s.dataSizes, leader.MemoryBytes); leader.FeatureVersion < raft.FeatureVersionMoves {
 		return fmt.Errorf("shard %d has feature version %d until all its members have run that release", shard.Shard, leader.FeatureVersion)
+	}
+	return nil
+}
+
+// checkFeatureVersions returns an error for a move whose target would refuse the source's records until the upgrade is complete.
+func (s *survey) checkFeatureVersions(moves []configuration.Move) error {
+	for _, move := range moves {
+		if version, isKnown := s.featureVersions[move.TargetShard]; isKnown && version < s.featureVersions[move.SourceShard] {
+			return fmt.Errorf("shard %d has feature version %d, and cannot store the records of shard %d, which has %d; upgrade all machines first",
+				move.TargetShard, version, move.SourceShard, s.featureVersions[move.SourceShard])
+		}
 	}
 	return nil
 }

@@ -80,7 +80,8 @@ type MoveStep struct {
 	Data         []byte
 	Target       MoveTarget
 	// LastGeneration is that of the source's snapshot. Unless it is 0, the step needs raft.FeatureVersionCorrections.
-	LastGeneration Generation
+	// Release 0.4.0 refuses a request body that has the field.
+	LastGeneration Generation `json:",omitempty"`
 }
 
 // AppendCommand appends the OpMoveStep of m.
