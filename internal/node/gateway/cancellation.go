@@ -32,5 +32,11 @@ func (r *request) setRevoked(isRevoked bool) {
 	}
 }
 
+// clearAfterClose keeps only what a router needs to return r. session.Close counts the writes that are in a router as forbidden.
+func (r *request) clearAfterClose() {
+	r.setRevoked(false)
+	*r = request{session: r.session, isRevoked: r.class.IsWrite()}
+}
+
 // HasForbiddenWrites implements server.WriteForwarder.
 func (b *backend) HasForbiddenWrites() bool { return b.forbiddenWriteCount > 0 }

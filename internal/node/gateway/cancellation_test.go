@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -26,5 +28,20 @@ func TestWriteInFlightIsForbiddenUntilItsAttemptEnds(t *testing.T) {
 		require.True(t, s.backend.HasForbiddenWrites())
 		s.runFor(time.Second)
 		require.Zero(t, s.backend.forbiddenWriteCount)
+	}
+}
+
+func TestRequestToAllShardsIsNotForbiddenAfterItsAttemptEnds(t *testing.T) {
+	for _, class := range []routing.Class{routing.Read, routing.PlainWrite, routing.DeduplicatedWrite} {
+		s := newSimulation(t, 1)
+		c := s.clients[0]
+		c.session.queueFanOut(&server.DataRequest{Version: resp.Version3}, class, func() ([]part, mergeFunc) {
+			return s.backend.listShardParts([][]byte{[]byte("SHARDSCRIPT")}), func([]resp.Reply) []byte { return nil }
+		})
+		c.session.RunQueue()
+		c.session.Close()
+		require.Equal(t, class.IsWrite(), s.backend.HasForbiddenWrites(), "class %d", class)
+		s.runFor(time.Second)
+		require.Zero(t, s.backend.forbiddenWriteCount, "class %d", class)
 	}
 }

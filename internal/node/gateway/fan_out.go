@@ -116,7 +116,7 @@ func (f *fanOut) describeFailure(reply []byte) []byte {
 func (f *fanOut) abandonParts() {
 	for _, r := range f.parts {
 		delete(r.session.backend.slotQueues, r.session.getQueueKey(r.slot))
-		*r = request{session: r.session}
+		r.clearAfterClose()
 	}
 }
 

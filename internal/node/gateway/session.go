@@ -281,8 +281,8 @@ func (s *session) Close() {
 			r.fanOut.abandonParts()
 		}
 		next := r.next
-		r.setRevoked(false)
-		*r, r = request{session: s, isRevoked: r.class.IsWrite()}, next
+		r.clearAfterClose()
+		r = next
 	}
 	s.backend.forbiddenWriteCount += s.routedWriteCount
 	delete(s.backend.watchedSessions, s)

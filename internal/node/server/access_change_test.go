@@ -33,39 +33,52 @@ func TestWriteThatWaitsInANodeExecutesOnlyIfItsUserKeepsItsAccess(t *testing.T) 
 	} {
 		for _, wait := range []string{"script worker", "admission"} {
 			t.Run(name+"/"+wait, func(t *testing.T) {
-				directory := securitytest.CreateDirectory(t, "blue", "m1")
-				require.NoError(t, directory.AddUser("payments", security.RoleReadWrite))
-				store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startHarness(t)
+				h := startHarness(t)
 				request, endWait := h.makeNextWriteWait(wait)
-				reloadUsers := func() {
-					store.ReloadFiles(slog.New(slog.DiscardHandler))
-					h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
-					h.waitUntil("the users", func() bool { return h.server.GetUsersDigest() != "" })
-				}
-				reloadUsers()
-				source, replies := credentials.NewFileSource(directory.GetAuthorityFile(), "payments", directory.GetSecretFile("payments")), make(chan string, 1)
-				go func() {
-					connection := respconn.Conn{Address: h.address, Dial: respconn.NewSecureDialer(respconn.DialTCP, source)}
-					defer connection.Close()
-					if reply, err := connection.Execute(t.Context(), request...); err != nil {
-						replies <- err.Error()
-					} else {
-						replies <- string(reply.Bytes)
-					}
-				}()
-				h.waitUntil("a waiting write", func() bool {
-					return slices.ContainsFunc(h.server.polled, func(c *connection) bool { return c.login.user == "payments" && !c.session.IsEmpty() })
-				})
-				require.NoError(t, test.changeUsers(directory))
-				reloadUsers()
-				endWait()
-				require.Contains(t, <-replies, test.expected)
+				require.Contains(t, executeDuringUserChange(t, h, security.RoleReadWrite, request, test.changeUsers, endWait), test.expected)
 				var isStored bool
 				h.callOnLoop(func() { _, isStored = h.replica.state.GetValue([]byte("{b}card")) })
 				require.Equal(t, test.expected == "OK", isStored)
 			})
 		}
 	}
+}
+
+func TestWaitingReadOnlyScriptSurvivesTheChangeOfAnotherUser(t *testing.T) {
+	h := startHarness(t)
+	_, endWait := h.makeNextWriteWait("script worker")
+	addUser := func(d security.Directory) error { return d.AddUser("other", security.RoleReadWrite) }
+	require.Equal(t, "done", executeDuringUserChange(t, h, security.RoleReadOnly, []string{"EVAL_RO", "return 'done'", "1", "{b}card"}, addUser, endWait))
+}
+
+// executeDuringUserChange sends request as the user "payments", calls changeUsers while it waits, and returns the reply.
+func executeDuringUserChange(t *testing.T, h *harness, role security.Role, request []string, changeUsers func(security.Directory) error, endWait func()) string {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	require.NoError(t, directory.AddUser("payments", role))
+	store := securitytest.OpenStore(t, directory, "blue", "m1")
+	reloadUsers := func() {
+		store.ReloadFiles(slog.New(slog.DiscardHandler))
+		h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+		h.waitUntil("the users", func() bool { return h.server.GetUsersDigest() != "" })
+	}
+	reloadUsers()
+	source, replies := credentials.NewFileSource(directory.GetAuthorityFile(), "payments", directory.GetSecretFile("payments")), make(chan string, 1)
+	go func() {
+		connection := respconn.Conn{Address: h.address, Dial: respconn.NewSecureDialer(respconn.DialTCP, source)}
+		defer connection.Close()
+		if reply, err := connection.Execute(t.Context(), request...); err != nil {
+			replies <- err.Error()
+		} else {
+			replies <- string(reply.Bytes)
+		}
+	}()
+	h.waitUntil("a waiting write", func() bool {
+		return slices.ContainsFunc(h.server.polled, func(c *connection) bool { return c.login.user == "payments" && !c.session.IsEmpty() })
+	})
+	require.NoError(t, changeUsers(directory))
+	reloadUsers()
+	endWait()
+	return <-replies
 }
 
 // makeNextWriteWait returns a request that sets "{b}card", which waits until endWait.

@@ -35,7 +35,8 @@ func (c *connection) cancelHeldWrites(role role) {
 		return
 	}
 	rules := c.server.users.GetRules(c.login.user)
-	if !role.Includes(roleWrite) || rules != nil && (c.rules == nil || rules.String() != c.rules.String()) {
+	// A node also queues a read-only script as a write, which an unchanged role still allows.
+	if role == roleConnect || role != c.role && !role.Includes(roleWrite) || rules != nil && (c.rules == nil || rules.String() != c.rules.String()) {
 		holder.CancelWrites(errAccessChanged)
 	}
 }
