@@ -1,56 +1,129 @@
 package script
 
 import (
-	"fmt"
-
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/ast"
 )
 
 // The compiler searches the constants of a function linearly for each literal, global variable and method, which takes
-// quadratic time and cannot be interrupted. So only the first literals remain constants, and the names are limited.
+// quadratic time and cannot be interrupted. So it gets only the first ones. Each further one is compiled as a read of the
+// global placeholderName, whose instruction resolvePlaceholders replaces by a load of the constant.
 const (
-	constantName = "(constant)"
-	// poolIndexBase splits the index of a pooled literal into two small constants.
-	poolIndexBase = 128
-	maxNameCount  = 1000
+	placeholderName = "(constant)"
+	globalsName     = "(globals)"
 )
 
-// maxInlineLiteralCount is the number of distinct literals that a script keeps outside its pool.
-var maxInlineLiteralCount = 256
+// maxInlineCount bounds each constantSet.
+var maxInlineCount = 256
 
-// constantPool holds the further literals of a script.
-type constantPool struct {
-	values         []lua.LValue
-	inlineLiterals map[lua.LValue]struct{}
-	names          map[string]struct{}
+// constantSet holds constants that the compiler gets for one function.
+type constantSet map[any]struct{}
+
+// addConstant returns false if key needs a placeholder.
+func (s constantSet) addConstant(key any) (isInline bool) {
+	if _, isInline = s[key]; !isInline && len(s) < maxInlineCount {
+		s[key], isInline = struct{}{}, true
+	}
+	return isInline
 }
 
-// rewriteLiteral returns literal, whose value is given, or a call that returns that value.
-func (p *constantPool) rewriteLiteral(literal ast.Expr, value lua.LValue) ast.Expr {
-	if p.inlineLiterals == nil {
-		p.inlineLiterals = map[lua.LValue]struct{}{}
-	}
-	if _, isInline := p.inlineLiterals[value]; isInline || len(p.inlineLiterals) < maxInlineLiteralCount {
-		p.inlineLiterals[value] = struct{}{}
+// functionConstants counts the names apart from the literals, so that a large table does not slow the calls that follow it.
+type functionConstants struct{ literals, names constantSet }
+
+func newFunctionConstants() functionConstants { return functionConstants{constantSet{}, constantSet{}} }
+
+// placeholder is a node whose instruction must be replaced. The line is all that the compiler keeps of a node, so
+// numberPlaceholders sets it to the complement of the placeholder's index.
+type placeholder struct {
+	node ast.Expr
+	line int
+	// value is nil for the receiver of a method.
+	value lua.LValue
+}
+
+func (r *rewriter) addPlaceholder(node ast.Expr, value lua.LValue) ast.Expr {
+	r.placeholders = append(r.placeholders, placeholder{node: node, line: node.Line(), value: value})
+	return node
+}
+
+func (r *rewriter) newConstant(value lua.LValue, position ast.PositionHolder) ast.Expr {
+	return r.addPlaceholder(newName(placeholderName, position), value)
+}
+
+func (r *rewriter) rewriteLiteral(literal ast.Expr, value lua.LValue) ast.Expr {
+	if r.constants.literals.addConstant(value) {
 		return literal
 	}
-	index := len(p.values)
-	p.values = append(p.values, value)
-	return newCall(constantName, literal, newNumber(index/poolIndexBase, literal), newNumber(index%poolIndexBase, literal))
+	return r.newConstant(value, literal)
 }
 
-// countName takes the name of a variable or a method.
-func (p *constantPool) countName(name string, position ast.PositionHolder) {
-	if p.names == nil {
-		p.names = map[string]struct{}{}
+func (r *rewriter) rewriteVariable(node *ast.IdentExpr) ast.Expr {
+	if r.locals.containsName(node.Value) || r.constants.names.addConstant(node.Value) {
+		return node
 	}
-	if p.names[name] = struct{}{}; len(p.names) > maxNameCount {
-		panic(fmt.Sprintf("%s:%d: chunk uses more than %d distinct names of variables and methods", chunkName, position.Line(), maxNameCount))
+	return copyPosition(&ast.AttrGetExpr{Object: newName(globalsName, node), Key: r.newConstant(lua.LString(node.Value), node)}, node)
+}
+
+// rewriteMethod may replace "receiver:name(arguments)" by "name(#receiver, arguments)". That puts the name and the
+// receiver into the registers that OP_SELF writes, and resolvePlaceholders replaces the "#" by that instruction.
+func (r *rewriter) rewriteMethod(node *ast.FuncCallExpr) {
+	if node.Receiver == nil || r.constants.names.addConstant(node.Method) {
+		return
+	}
+	receiver := r.addPlaceholder(copyPosition(&ast.UnaryLenOpExpr{Expr: node.Receiver}, node), nil)
+	node.Func, node.Args = r.newConstant(lua.LString(node.Method), node), append([]ast.Expr{receiver}, node.Args...)
+	node.Receiver, node.Method = nil, ""
+}
+
+// limitFolding counts an operation on two numbers, whose result the compiler would add to the constants.
+func (r *rewriter) limitFolding(node *ast.ArithmeticOpExpr) {
+	if operand := findNumber(&node.Rhs); operand != nil && findNumber(&node.Lhs) != nil && !r.constants.literals.addConstant(node) {
+		if number, isValid := parseNumber((*operand).(*ast.NumberExpr).Value); isValid {
+			*operand = r.newConstant(number, *operand)
+		}
 	}
 }
 
-// getPooledLiteral takes the two parts of an index.
-func (e *Engine) getPooledLiteral(state *lua.LState) int {
-	return pushValue(state, e.pooledLiterals[state.CheckInt(1)*poolIndexBase+state.CheckInt(2)])
+// findNumber returns the literal behind any signs of expression, or nil.
+func findNumber(expression *ast.Expr) *ast.Expr {
+	switch node := (*expression).(type) {
+	case *ast.NumberExpr:
+		return expression
+	case *ast.UnaryMinusOpExpr:
+		return findNumber(&node.Expr)
+	}
+	return nil
+}
+
+func numberPlaceholders(placeholders []placeholder) {
+	for index := range placeholders {
+		placeholders[index].node.SetLine(^index)
+	}
+}
+
+// The fields of an instruction are the opcode, A, and either C and B or Bx, from the high bits to the low ones.
+const (
+	opcodeShift, fieldAShift, fieldCShift = 26, 18, 9
+	fieldAMask, fieldBMask                = 0xff, 0x1ff
+)
+
+// resolvePlaceholders also restores the lines of prototype and of its nested functions.
+func resolvePlaceholders(prototype *lua.FunctionProto, placeholders []placeholder) {
+	for offset, line := range prototype.DbgSourcePositions {
+		if line >= 0 {
+			continue
+		}
+		current, instruction := &placeholders[^line], &prototype.Code[offset]
+		prototype.DbgSourcePositions[offset] = current.line
+		switch register := *instruction >> fieldAShift & fieldAMask; int(*instruction >> opcodeShift) {
+		case lua.OP_GETGLOBAL:
+			*instruction = uint32(lua.OP_LOADK)<<opcodeShift | register<<fieldAShift | uint32(len(prototype.Constants))
+			prototype.Constants = append(prototype.Constants, current.value)
+		case lua.OP_LEN:
+			*instruction = uint32(lua.OP_SELF)<<opcodeShift | (register-1)<<fieldAShift | (register-1)<<fieldCShift | *instruction&fieldBMask
+		}
+	}
+	for _, nested := range prototype.FunctionPrototypes {
+		resolvePlaceholders(nested, placeholders)
+	}
 }

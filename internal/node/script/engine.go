@@ -44,7 +44,6 @@ type Engine struct {
 	budget         budget
 	random         rand.PCG
 	executeCommand CommandFunc
-	pooledLiterals []lua.LValue
 
 	// Scratch space of one command.
 	arguments           [][]byte
@@ -67,8 +66,9 @@ func NewEngine() *Engine {
 	}
 	state.Env = newLibrary(state, map[string]lua.LGFunction{
 		concatName: e.concatenateValues, assignName: e.assignField, extendName: e.extendList, appendName: e.appendList, chargeName: e.chargeValue,
-		moduloName: newOperator("__mod", computeModulo), powerName: newOperator("__pow", computePower), constantName: e.getPooledLiteral,
+		moduloName: newOperator("__mod", computeModulo), powerName: newOperator("__pow", computePower),
 	})
+	state.Env.RawSetString(globalsName, e.globals)
 	e.strictMarker = newLibrary(state, map[string]lua.LGFunction{"__index": raiseUndefined})
 	stringMetatable, environmentMetatable := newStringMetatable(state, libraries["string"]), newLibrary(state, map[string]lua.LGFunction{"__newindex": raiseReadOnly})
 	environmentMetatable.RawSetString("__index", e.globals)
@@ -107,14 +107,13 @@ func raiseUndefined(state *lua.LState) int {
 func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFailed bool) {
 	e.budget.readClock()
 	state, before := e.states[0], e.budget
-	compiled := call.Script.compiled.Load()
-	e.executeCommand, e.pooledLiterals = call.ExecuteCommand, compiled.pooledLiterals
+	e.executeCommand = call.ExecuteCommand
 	e.random.Seed(rand.Uint64(), 0)
 	state.Push(state.NewFunction(func(state *lua.LState) int {
 		state.Panic = raiseWithoutTraceback
 		e.globals.RawSetString("KEYS", e.newStringList(state, call.Keys))
 		e.globals.RawSetString("ARGV", e.newStringList(state, call.Arguments))
-		state.Push(state.NewFunctionFromProto(compiled.prototype))
+		state.Push(state.NewFunctionFromProto(call.Script.compiled.Load()))
 		state.Call(0, 1)
 		extended = e.appendResult(state, output, call.Version, state.Get(-1), 0)
 		return 0
@@ -122,7 +121,7 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 	err := state.PCall(0, 0, nil)
 	e.globals.RawSetString("KEYS", lua.LFalse)
 	e.globals.RawSetString("ARGV", lua.LFalse)
-	e.executeCommand, e.pooledLiterals = nil, nil
+	e.executeCommand = nil
 	var message string
 	if err != nil {
 		message = fmt.Sprintf("%s script: %s", describeError(getErrorValue(err)), call.Script.Digest)

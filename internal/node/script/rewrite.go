@@ -36,7 +36,18 @@ const maxSyntaxDepth = 400
 // rewriter counts the functions that it has rewritten in functionCount.
 type rewriter struct {
 	depth, functionCount int
-	pool                 constantPool
+	locals               localScope
+	// constants are those of the current function.
+	constants    functionConstants
+	placeholders []placeholder
+}
+
+// rewriteChunk returns the statements to compile, and the argument of resolvePlaceholders.
+func rewriteChunk(statements []ast.Stmt) ([]ast.Stmt, []placeholder) {
+	r := rewriter{locals: localScope{counts: map[string]int{}}, constants: newFunctionConstants()}
+	statements = r.rewriteBlock(statements)
+	numberPlaceholders(r.placeholders)
+	return statements, r.placeholders
 }
 
 func (r *rewriter) enterNode(node ast.PositionHolder) (leave func()) {
@@ -75,7 +86,13 @@ func newCallStatement(name string, position ast.PositionHolder, arguments ...ast
 	return copyPosition(&ast.FuncCallStmt{Expr: newCall(name, position, arguments...)}, position)
 }
 
-func (r *rewriter) rewriteBlock(statements []ast.Stmt) (rewritten []ast.Stmt) {
+// rewriteBlock takes the variables that a loop or a function declares for the block.
+func (r *rewriter) rewriteBlock(statements []ast.Stmt, variableNames ...string) []ast.Stmt {
+	defer r.locals.enterBlock(variableNames...)()
+	return r.rewriteStatements(statements)
+}
+
+func (r *rewriter) rewriteStatements(statements []ast.Stmt) (rewritten []ast.Stmt) {
 	for _, statement := range statements {
 		rewritten = append(rewritten, r.rewriteStatement(statement)...)
 	}
@@ -97,6 +114,7 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 	case *ast.FuncDefStmt:
 		return r.rewriteStatement(convertDefinition(node))
 	case *ast.LocalAssignStmt:
+		r.locals.declareNames(node.Names)
 		// The parser sets the last line only for "local function", whose name is visible in its body.
 		if node.LastLine() != 0 {
 			r.rewriteFunction(node.Exprs[0].(*ast.FunctionExpr))
@@ -112,18 +130,19 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 		exit := copyPosition(&ast.IfStmt{Condition: node.Condition, Else: []ast.Stmt{copyPosition(&ast.BreakStmt{}, node)}}, node)
 		node.Condition, node.Stmts = copyPosition(&ast.TrueExpr{}, node), append([]ast.Stmt{newLoopStart(node), exit}, r.rewriteBlock(node.Stmts)...)
 	case *ast.RepeatStmt:
+		defer r.locals.enterBlock()() // The condition can use the variables of the body.
+		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteStatements(node.Stmts)...)
 		r.rewriteExpressions(&node.Condition)
-		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteBlock(node.Stmts)...)
 	case *ast.IfStmt:
 		r.rewriteExpressions(&node.Condition)
 		node.Then, node.Else = r.rewriteBlock(node.Then), r.rewriteBlock(node.Else)
 	case *ast.NumberForStmt:
 		r.rewriteExpressions(&node.Init, &node.Limit, &node.Step)
 		convertToNumbers(&node.Init, &node.Limit, &node.Step)
-		node.Stmts = r.rewriteBlock(node.Stmts)
+		node.Stmts = r.rewriteBlock(node.Stmts, node.Name)
 	case *ast.GenericForStmt:
 		r.rewriteList(node.Exprs)
-		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteBlock(node.Stmts)...)
+		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteBlock(node.Stmts, node.Names...)...)
 		statement = expandIterator(node)
 	case *ast.GotoStmt:
 		panic(fmt.Sprintf("%s:%d: Lua 5.1 has no goto", chunkName, node.Line()))
@@ -137,7 +156,10 @@ func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
 }
 
 func (r *rewriter) rewriteFunction(node *ast.FunctionExpr) {
-	node.Stmts, r.functionCount = r.rewriteBlock(node.Stmts), r.functionCount+1
+	outerConstants := r.constants
+	r.constants = newFunctionConstants()
+	node.Stmts = r.rewriteBlock(node.Stmts, node.ParList.Names...)
+	r.constants, r.functionCount = outerConstants, r.functionCount+1
 }
 
 // closeUpvaluesAfter returns "do local v; if false then return function() return v end end; loop end". The library's break can leave a
@@ -249,18 +271,18 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 	case *ast.NumberExpr:
 		if number, isValid := parseNumber(node.Value); isValid { // The library would read 010 as 8.
 			node.Value = strconv.FormatFloat(float64(number), 'g', -1, 64)
-			return r.pool.rewriteLiteral(node, number)
+			return r.rewriteLiteral(node, number)
 		}
 	case *ast.StringExpr:
-		return r.pool.rewriteLiteral(node, lua.LString(node.Value))
+		return r.rewriteLiteral(node, lua.LString(node.Value))
 	case *ast.IdentExpr:
-		r.pool.countName(node.Value, node)
+		return r.rewriteVariable(node)
 	case *ast.AttrGetExpr:
 		r.rewriteExpressions(&node.Object, &node.Key)
 	case *ast.FuncCallExpr:
-		r.pool.countName(node.Method, node)
 		r.rewriteExpressions(&node.Func, &node.Receiver)
 		r.rewriteList(node.Args)
+		r.rewriteMethod(node)
 	case *ast.LogicalOpExpr:
 		r.rewriteExpressions(&node.Lhs, &node.Rhs)
 	case *ast.RelationalOpExpr:
@@ -269,6 +291,7 @@ func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
 		if r.rewriteExpressions(&node.Lhs, &node.Rhs); operatorNames[node.Operator] != "" {
 			return newCall(operatorNames[node.Operator], node, node.Lhs, node.Rhs)
 		}
+		r.limitFolding(node)
 	case *ast.UnaryMinusOpExpr:
 		r.rewriteExpressions(&node.Expr)
 	case *ast.UnaryNotOpExpr:
@@ -286,11 +309,12 @@ func newNumber(number int, position ast.PositionHolder) ast.Expr {
 func (r *rewriter) rewriteConstructor(node *ast.TableExpr) ast.Expr {
 	var keyed, listed []*ast.Field
 	for _, field := range node.Fields {
+		_, isName := field.Key.(*ast.StringExpr)
 		if r.rewriteExpressions(&field.Key, &field.Value); field.Key == nil {
 			listed = append(listed, field)
 			continue
 		}
-		if _, isName := field.Key.(*ast.StringExpr); !isName {
+		if !isName {
 			field.Key = newCall(chargeName, node, field.Key)
 		}
 		limitToOneValue(field.Value) // The library would append further values to the list.

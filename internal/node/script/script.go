@@ -27,14 +27,9 @@ type Script struct {
 	Source []byte
 	// Digest is the result of kv.ComputeScriptDigest.
 	Digest   string
-	compiled atomic.Pointer[compiledScript]
+	compiled atomic.Pointer[lua.FunctionProto]
 	// isSlow is true if the last run exceeded InlineLimits.
 	isSlow atomic.Bool
-}
-
-type compiledScript struct {
-	prototype      *lua.FunctionProto
-	pooledLiterals []lua.LValue
 }
 
 // NewScript does not check source.
@@ -50,10 +45,11 @@ func (s *Script) Compile() error {
 	if s.compiled.Load() != nil {
 		return nil
 	}
-	return s.parseSource(func(statements []ast.Stmt, pooledLiterals []lua.LValue) error {
-		prototype, err := lua.Compile(statements, chunkName)
+	return s.parseSource(func(statements []ast.Stmt, placeholders []placeholder) error {
+		compiled, err := lua.Compile(statements, chunkName)
 		if err == nil {
-			s.compiled.Store(&compiledScript{prototype, pooledLiterals})
+			resolvePlaceholders(compiled, placeholders)
+			s.compiled.Store(compiled)
 		}
 		return err
 	})
@@ -61,11 +57,11 @@ func (s *Script) Compile() error {
 
 // CheckSyntax is the part of Compile whose time is linear in the size of the source.
 func (s *Script) CheckSyntax() error {
-	return s.parseSource(func([]ast.Stmt, []lua.LValue) error { return nil })
+	return s.parseSource(func([]ast.Stmt, []placeholder) error { return nil })
 }
 
 // parseSource passes the rewritten statements to compile.
-func (s *Script) parseSource(compile func(statements []ast.Stmt, pooledLiterals []lua.LValue) error) (err error) {
+func (s *Script) parseSource(compile func([]ast.Stmt, []placeholder) error) (err error) {
 	// The library reports some exceeded limits by a panic.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -82,7 +78,5 @@ func (s *Script) parseSource(compile func(statements []ast.Stmt, pooledLiterals 
 	if err != nil {
 		return err
 	}
-	var r rewriter
-	statements = r.rewriteBlock(statements)
-	return compile(statements, r.pool.values)
+	return compile(rewriteChunk(statements))
 }
