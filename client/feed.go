@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -69,12 +70,15 @@ type FeedEntry struct {
 // NewFeedCheckpoint returns a checkpoint with start, which is FeedBeginning, FeedOldest or FeedEnd, for every shard.
 // It resolves FeedEnd, so that the checkpoint precedes every write that begins afterwards.
 func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheckpoint, error) {
-	feedCount, err := c.CountFeeds(ctx)
+	feeds, err := c.listFeeds(ctx)
+	if err == nil && start == FeedEnd {
+		err = feeds.checkComplete(0)
+	}
 	if err != nil {
 		return nil, err
 	}
 	checkpoint := FeedCheckpoint{}
-	for number := range feedCount {
+	for number := range feeds.countShards() {
 		if checkpoint[number] = start; start != FeedEnd {
 			continue
 		}
@@ -91,13 +95,51 @@ func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheck
 
 // CountFeeds returns the number of values of FeedBatch.Shard, which includes shards without slots and retired ones. It waits until a node answers.
 func (c *Client) CountFeeds(ctx context.Context) (int, error) {
+	feeds, err := c.listFeeds(ctx)
+	return feeds.countShards(), err
+}
+
+// feedList holds the shard numbers of a reply to FEEDS. A node of release 0.4.0 omits the shards without slots, and serves no feed of them.
+type feedList []int
+
+func (l feedList) countShards() int { return 1 + slices.Max(append([]int{-1}, l...)) }
+
+// checkComplete returns an error if l omits a shard below knownCount, or below its highest.
+func (l feedList) checkComplete(knownCount int) error {
+	for number := range l.countShards() {
+		if !slices.Contains(l, number) {
+			return fmt.Errorf("shard %d owns no slot, and release 0.4.0 serves no feed of such a shard: move a slot to it, or upgrade the nodes", number)
+		}
+	}
+	if len(l) < knownCount {
+		return fmt.Errorf("%w: the cluster has no feed of shard %d, which release 0.4.0 has retired or a restore has omitted: "+
+			"reconcile its last records, and remove it from the checkpoint", ErrFeedTrimmed, knownCount-1)
+	}
+	return nil
+}
+
+func parseFeedList(reply Reply) (feeds feedList, err error) {
+	for reply.Count > 0 {
+		key := reply.PopElement().Bytes
+		_, number, isValid := feedstream.ParseKey(key)
+		if !isValid || number >= slot.Count {
+			return nil, fmt.Errorf("%w: FEEDS has returned %.100q, which is no stream key", resp.ErrProtocol, key)
+		}
+		feeds = append(feeds, number)
+	}
+	return feeds, nil
+}
+
+func (c *Client) listFeeds(ctx context.Context) (feedList, error) {
 	for {
 		reply, err := c.executeFeedCommand(ctx, routing.AnyShard, "FEEDS")
-		if err == nil || !isFeedUnavailable(err) {
-			return reply.Count, err
+		if err == nil {
+			return parseFeedList(reply)
+		} else if !isFeedUnavailable(err) {
+			return nil, err
 		}
 		if !clock.SleepUntilDone(ctx, feedReportInterval) {
-			return 0, errors.Join(context.Cause(ctx), err)
+			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}
 }
@@ -156,19 +198,19 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 	}
 }
 
-// discoverFeeds calls followShard once for each present and future feed. It fails if the nodes keep listing fewer than knownCount, or than before.
+// discoverFeeds calls followShard once for each present and future feed. It fails if the nodes keep omitting one, or listing fewer than knownCount.
 func (c *Client) discoverFeeds(ctx context.Context, knownCount int, order *feedOrder, followShard func(number int)) error {
 	for omissionCount := 0; ctx.Err() == nil; clock.SleepUntilDone(ctx, feedReportInterval) {
 		startTime := time.Now()
-		feedCount, err := c.CountFeeds(ctx)
+		feeds, err := c.listFeeds(ctx)
 		if err != nil {
 			return fmt.Errorf("list the feeds: %w", err)
 		}
-		if omissionCount++; feedCount >= knownCount {
-			omissionCount, knownCount = 0, feedCount
+		feedCount, omission := feeds.countShards(), feeds.checkComplete(knownCount)
+		if omissionCount, knownCount = omissionCount+1, max(knownCount, feedCount); omission == nil {
+			omissionCount = 0
 		} else if time.Duration(omissionCount)*feedReportInterval > c.options.RetryTimeout {
-			return fmt.Errorf("%w: the cluster has no feed of shard %d, which release 0.4.0 has retired or a restore has omitted: "+
-				"reconcile its last records, and remove it from the checkpoint", ErrFeedTrimmed, knownCount-1)
+			return omission
 		}
 		order.runLocked(func() {
 			for order.listTime = startTime; len(order.shards) < feedCount; order.shards = append(order.shards, feedProgress{}) {
