@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -57,7 +58,7 @@ type Options struct {
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
 	MaxPendingCount, MaxPendingSize int
 	// GetCredentials, if set, is called for each new connection, which then uses TLS and AUTH.
-	// See NewFileCredentials.
+	// With Credentials.IsPolled it is also called every second. See NewFileCredentials.
 	GetCredentials func() (Credentials, error)
 	// DialConnection opens every connection, below TLS. The default is TCP.
 	DialConnection func(ctx context.Context, address string) (net.Conn, error)
@@ -141,6 +142,7 @@ func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolv
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.layout.Store(c.newLayout(table, &layout{}))
 	c.goroutines.Go(c.monitorShards)
+	c.goroutines.Go(func() { credentials.WatchSource(c.ctx, options.GetCredentials, c.retireConnections) })
 	c.goroutines.Go(func() {
 		tracker.TrackCluster(c.ctx, table, layoutObserver{c})
 		for _, shard := range c.layout.Load().listAllShards() { // No other goroutine replaces the layout.
@@ -162,6 +164,12 @@ func (c *Client) CountShards() int { return len(c.layout.Load().shards) }
 
 // FindShard returns the number of the shard that holds key.
 func (c *Client) FindShard(key string) int { return c.selectShard([]byte(key)).number }
+
+func (c *Client) retireConnections() {
+	for _, shard := range c.layout.Load().listAllShards() {
+		shard.runLocked(shard.router.RetireConnections)
+	}
+}
 
 func (c *Client) monitorShards() {
 	ticker := time.NewTicker(routing.MonitorInterval)

@@ -12,7 +12,7 @@ type Credentials = credentials.Credentials
 var ErrAuthentication = respconn.ErrAuthentication
 
 // NewFileCredentials returns a value for Options.GetCredentials. It reads the cluster's ca.pem and the
-// secret of user for each new connection, so both files can be replaced while the client runs.
+// secret of user for each new connection and every second, so both files can be replaced while the client runs.
 func NewFileCredentials(authorityFile, user, secretFile string) func() (Credentials, error) {
 	return credentials.NewFileSource(authorityFile, user, secretFile)
 }

@@ -27,7 +27,7 @@ func (c *Certificates) admitGateways() {
 func (s *Store) GetGatewayCredentials() (credentials.Credentials, error) {
 	config := s.GetState().Certificates.PeerPort.Clone()
 	config.NextProtos = []string{gatewayProtocol}
-	return credentials.Credentials{TLS: config}, nil
+	return credentials.Credentials{TLS: config, IsPolled: true}, nil
 }
 
 // OpenGatewayStore is OpenStore for a gateway outside the cluster's machines. Its Certificates have only a ClientPort.

@@ -123,6 +123,11 @@ func Run(ctx context.Context, options Options) error {
 	}
 	g.loop = g.workers[0].loop
 	g.goroutines.Go(func() { g.trackCluster(runContext) })
+	g.goroutines.Go(func() {
+		credentials.WatchSource(runContext, options.GetCredentials, func() {
+			g.postToWorkers(func(w *worker) { w.backend.visitRouters(func(_ int, router *router) { router.RetireConnections() }) })
+		})
+	})
 	if store := options.Security; store != nil {
 		applySecurity := func(w *worker) { w.server.SetSecurity(store.GetState()) }
 		for _, w := range g.workers {

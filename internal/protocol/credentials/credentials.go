@@ -27,6 +27,8 @@ type Credentials struct {
 	TLS *tls.Config
 	// User and Secret are sent with AUTH, unless Secret is empty.
 	User, Secret string
+	// IsPolled permits a call of the source every second, so that connections are replaced before their secret is revoked.
+	IsPolled bool
 }
 
 // Source returns the current credentials. It is called for each new connection, concurrently.
@@ -52,7 +54,7 @@ func NewFileSource(authorityFile, user, secretFile string) Source {
 			return Credentials{}, err
 		}
 		secret, err := ReadSecret(secretFile)
-		return Credentials{TLS: NewTLSConfig(authorities), User: user, Secret: secret}, err
+		return Credentials{TLS: NewTLSConfig(authorities), User: user, Secret: secret, IsPolled: true}, err
 	}
 }
 

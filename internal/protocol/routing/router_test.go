@@ -284,3 +284,22 @@ func TestEveryRequestEndsOnceUnderRandomFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestRetiredConnectionsAnswerTheirWritesAndTakeNoMore(t *testing.T) {
+	s := newFakeShard(t, readDeadline)
+	s.runReads(time.Second)
+	s.submitRequest(PlainWrite)
+	s.advanceClock(time.Second)
+	formerSockets, requests := slices.Clone(s.leader.sockets), []*fakeRequest{s.submitRequest(PlainWrite), s.submitRequest(Read)}
+	s.router.RetireConnections()
+	requests = append(requests, s.submitRequest(PlainWrite), s.submitRequest(Read))
+	s.advanceClock(time.Second)
+	for _, request := range requests {
+		require.Same(t, s.leader, request.answeringNode)
+		require.Equal(t, 1, request.attemptCount)
+	}
+	require.Len(t, formerSockets, 2)
+	for _, socket := range formerSockets {
+		require.True(t, socket.isClosed)
+	}
+}
