@@ -224,7 +224,7 @@ func (c *connection) advanceQueue() {
 	if c.runQueue() {
 		c.pollLookahead()
 		switch {
-		case !c.hasRequestInProgress() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.node.hasDeferredReads() &&
+		case !c.hasRequestInProgress() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue() && !c.waitForWatch()) && !c.node.hasDeferredReads() &&
 			!c.waitForTransmission() && !c.waitForCloseTime():
 			if !c.isEnding && c.node.MayCloseReorder() {
 				c.session.AddReply([]byte(session.MalformedReply))

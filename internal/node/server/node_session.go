@@ -60,7 +60,9 @@ func (s *NodeServer) dropUnsupportedUnixExpiry(write *kv.Command) {
 func (n *nodeSession) QueueRequest(request *DataRequest) error {
 	s, keySlot := n.server, request.Slot
 	isWrite := request.write != nil || request.transaction != nil
-	n.countDataRequest(isWrite)
+	if n.countDataRequest(isWrite); n.connection.transaction != nil {
+		n.hideRedirectFromWatcher(request)
+	}
 	if keySlot == NoSlot {
 		keySlot = 0
 	} else if !s.slots.Contains(keySlot) && !n.MustQueueForOtherShard(keySlot, isWrite) {
@@ -104,6 +106,9 @@ func (n *nodeSession) queueInShard(request *DataRequest, keySlot int) error {
 		return errFormerMaster // After a close, ioredis would drop this node without reloading its slot map.
 	}
 	n.QueueRead(n.selectRead(command), request.Version, keySlot, request.Arguments[1:])
+	if n.connection.transaction != nil {
+		n.selectReplicaForWatcher(request)
+	}
 	return nil
 }
 

@@ -180,6 +180,9 @@ func runExec(c *connection, arguments [][]byte) error {
 		c.addReply(filter(nil, resp.AppendArrayHeader(nil, 0)))
 		return nil
 	}
+	if len(t.watches.revisions) > 0 {
+		filter = failWatchAtRefusal(filter)
+	}
 	if c.awaitsLocalCommands = len(localCommands) > 0; c.withholdsQueuedReply {
 		filter = c.prefixWithheldReply(filter)
 	} else if c.wasMultiAlone && c.isSentAlone(arguments, "EXEC") {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -17,6 +18,8 @@ type watchSet struct {
 	size      int
 	// pendingCount is the number of unanswered WATCH requests.
 	pendingCount int
+	// pin is set on a node once a WATCH has succeeded.
+	pin watchPin
 }
 
 // addKeys returns copies of keys.
@@ -73,6 +76,7 @@ func runWatch(c *connection, arguments [][]byte) error {
 	if err = c.locateKeys(commandsByName["revision"], arguments); err != nil {
 		return err
 	}
+	keySlot := c.server.request.Slot
 	c.server.request.FilterReply = func(output, reply []byte) []byte {
 		watches.pendingCount--
 		revisions, _, _ := resp.ParseReply(reply)
@@ -84,6 +88,9 @@ func runWatch(c *connection, arguments [][]byte) error {
 			if first, isWatched := watches.revisions[key]; isWatched && first == nil {
 				watches.revisions[key] = slices.Clone(revision)
 			}
+		}
+		if c.node != nil && !watches.pin.isActive {
+			watches.pin = watchPin{isActive: true, slot: keySlot, startTime: time.Now()}
 		}
 		return resp.AppendSimpleString(output, "OK")
 	}

@@ -116,7 +116,7 @@ func (w *deferredWait) CompleteRead(err error) {
 		}
 		if err != nil {
 			s.group.Counters.RefusedReads++
-			s.queue.setReply(r, s.appendRefusal(r.reply[:0], fmt.Sprintf("TRYAGAIN shard %d could not confirm a write before this read: %v", s.group.Shard, err)))
+			s.queue.setReply(r, s.AppendRefusal(r.reply[:0], fmt.Sprintf("TRYAGAIN shard %d could not confirm a write before this read: %v", s.group.Shard, err)))
 		}
 	}
 	s.completeWait(readWait{lastSequence: w.reads[len(w.reads)-1].sequence, isLeased: true}, &s.confirmed.all, err)

@@ -41,6 +41,11 @@ func (s *Session) SetFollowerReads(isAccepted bool) {
 	s.acceptsFollower, s.isRedirectedSinceRoleChange = isAccepted, false
 }
 
+// SetLastReadAcceptsFollower overrides SetFollowerReads for the read that was just queued.
+func (s *Session) SetLastReadAcceptsFollower(isAccepted bool) {
+	s.queue.tail.acceptsFollower = isAccepted
+}
+
 // waitOrRedirect handles a head read that the lease does not cover, and reports whether it was answered.
 // If the replica refuses a wait, polling repeats it.
 func (s *Session) waitOrRedirect() bool {

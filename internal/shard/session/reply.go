@@ -35,11 +35,11 @@ func (s *Session) failHead(message string) {
 	} else {
 		s.group.Counters.RefusedReads++
 	}
-	s.answerHead(s.appendRefusal(*s.output, message))
+	s.answerHead(s.AppendRefusal(*s.output, message))
 }
 
-// appendRefusal appends the error message with a code that is safe for the client's library.
-func (s *Session) appendRefusal(output []byte, message string) []byte {
+// AppendRefusal appends the error message with a code that is safe for the client's library.
+func (s *Session) AppendRefusal(output []byte, message string) []byte {
 	if cause, isRetried := strings.CutPrefix(message, "TRYAGAIN "); isRetried && s.library.SharesConnectionAtRetry {
 		message = "UNCERTAIN send the request again: " + cause
 	}

@@ -188,7 +188,7 @@ func (r *Request) CompleteWrite(result *kv.Result, err error) {
 	switch {
 	case err == nil && result.Kind == kv.ResultMoved: // mayWriteSlot prevents this.
 		s.group.Counters.RefusedWrites++
-		s.queue.setReply(r, s.appendRefusal(r.reply[:0], s.group.describeUnservedSlot(r)))
+		s.queue.setReply(r, s.AppendRefusal(r.reply[:0], s.group.describeUnservedSlot(r)))
 	case err == nil:
 		s.group.Counters.AppliedWrites++
 		if next := r.next; s.isThrottled || next != nil && next.state != stateProposed {
@@ -219,7 +219,7 @@ func (s *Session) refuseReadsBefore(write *Request) {
 	for r := write.previous; r != nil && !r.isWrite(); r = r.previous {
 		if r.state == stateQueued {
 			s.group.Counters.RefusedReads++
-			s.queue.setReply(r, s.appendRefusal(r.reply[:0], overtakenReadMessage))
+			s.queue.setReply(r, s.AppendRefusal(r.reply[:0], overtakenReadMessage))
 		}
 	}
 }
