@@ -25,6 +25,7 @@ var knownIssues = []knownIssue{
 	{script: "replica_read_overtakes_pipelined_write", variant: "redis-py", isRace: true},
 	{script: "replica_read_overtakes_pipelined_write", variant: "rueidis", isRace: true},
 	{script: "cluster_client_bypasses_transaction", variant: "default", isRace: true},
+	{script: "reconnect_drops_watch", variant: "default"},
 	{script: "stalled_pipeline_reordered", variant: "go-redis", isRace: true},
 	{script: "stalled_pipeline_reordered", variant: "rueidis", isRace: true},
 	{script: "rueidis_redirected_to_first_node", variant: "order", isRace: true},
