@@ -5,7 +5,7 @@ A step is "NAME" or "NAME: flags of leasekv bench", as for measure.py. These nam
 
   preload   when each shard has its keys; it must be the first step
   profile   a load under perf, whose samples are grouped by role and activity
-  restart   kills all nodes, and shows when each has loaded and when each shard has a leader
+  restart   kills all nodes, and shows when each has started and when each shard has a leader
   gateways, or a label that ends with /gateways
             sends the load to the gateways of all machines
 """

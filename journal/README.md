@@ -106,6 +106,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Speed
 
 - [Roofline](roofline.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The machine service as a process](service-process.md)
 - [Read links](read-links.md)
 - [Sequencing in the service](sequencing.md)
