@@ -48,9 +48,15 @@ type nodeClock struct {
 	gainEnd  clock.Instant
 	// bootCount is the number of calls of resetOrigin.
 	bootCount int
+	// staleReading, unless nil, is the next result of Now. The process has read it before a pause.
+	staleReading *clock.Reading
 }
 
 func (c *nodeClock) Now() clock.Reading {
+	if reading := c.staleReading; reading != nil {
+		c.staleReading = nil
+		return *reading
+	}
 	return clock.Reading{Raw: c.raw.readTime(*c.now), Boot: c.boot.readTime(*c.now)}
 }
 

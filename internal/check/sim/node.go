@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -90,6 +91,8 @@ type process struct {
 	decoder      raft.MessageDecoder
 	// wakeTime ends the sleep of the event loop. Nothing runs before busyUntil and pausedUntil.
 	wakeTime, busyUntil, pausedUntil time.Duration
+	// pausedReading, unless nil, is the first clock reading of the Process that continues at pausedUntil.
+	pausedReading *clock.Reading
 	// failure is the argument of OnFatal.
 	failure error
 	diskJobs
@@ -301,10 +304,17 @@ func (n *node) runIteration() {
 	n.applyIdentityFile()
 	n.applyLoopLag()
 	c.checkSharedReads(nil)
-	if p.handleInputs(); c.now < p.pausedUntil {
+	if p.pausedReading == nil {
+		p.handleInputs()
+	}
+	if c.now < p.pausedUntil {
 		return
 	}
-	p.wakeTime = n.clock.computeWakeTime(p.replica.Process())
+	n.clock.staleReading = p.pausedReading
+	if p.wakeTime = n.clock.computeWakeTime(p.replica.Process()); p.pausedReading != nil && len(p.inbox) > 0 {
+		p.wakeTime = 0
+	}
+	p.pausedReading = nil
 	c.checkLease(n)
 	n.checkBatchReport()
 	n.recordLogEnd()

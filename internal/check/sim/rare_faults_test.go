@@ -21,6 +21,7 @@ type rareFault struct {
 // rareFaults is indexed by the planted defect that the fault must expose.
 var rareFaults = map[string]rareFault{
 	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
+	"permit-reading-stale": {1, (*faultGenerator).pauseLeaderAfterClockReadings},
 	"promise-forgotten":    {1, (*faultGenerator).restartFollowersOfCutLeader},
 	"short-promise-stored": {FirstAdaptiveSeed, func(i *faultGenerator) {
 		i.findLeader().endProcess(exitKill, 0)
@@ -50,6 +51,26 @@ func (i *faultGenerator) stepClocksOfPausedLeader() {
 	leader.recordClockGain(&leader.clock.raw)
 	i.scheduleStreams(4, 0)
 	i.runFor(i.scaleTimeout(2))
+}
+
+// pauseLeaderAfterClockReadings lets the service append writes during and after pauses of its leader inside Replica.Process.
+func (i *faultGenerator) pauseLeaderAfterClockReadings() {
+	const pauseCount, writeCount = 10, 8
+	i.startSteadyWrites(10, 2*i.settings.Timing.HeartbeatInterval)
+	i.runFor(2 * i.settings.Timing.HeartbeatInterval)
+	for range pauseCount {
+		duration := i.random.drawUniform(0, min(i.scaleTimeout(0.1), 100*time.Millisecond))
+		if leader := i.findLeader(); leader != nil {
+			leader.postTask(func() {
+				leader.process.pausedReading = new(leader.clock.Now())
+				leader.pauseFor(duration)
+			})
+		}
+		for range writeCount {
+			i.scheduleRequest(i.random.drawUniform(duration/2, 2*duration), func() { i.startStream(1, 0) })
+		}
+		i.runFor(2*duration + i.computeCommitTime())
+	}
 }
 
 // restartFollowersOfCutLeader drops only the leader's appends, so that it answers the checks of restarted followers.

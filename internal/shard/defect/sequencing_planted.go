@@ -9,6 +9,8 @@ var (
 	SendBeforePublish bool
 	// PermitTimeStands gives sequenced entries the log time of their permit.
 	PermitTimeStands bool
+	// PermitReadingStale pairs the time of a sequenced entry with an earlier clock reading of the leader.
+	PermitReadingStale bool
 	// PermitNeverExpires lets log time follow the service's clock beyond what a majority has confirmed.
 	PermitNeverExpires bool
 	// StreamContinues appends a write after an earlier one of its stream was declined.
@@ -27,6 +29,7 @@ var _ = addSwitches(map[string]*bool{
 	"both-append":                        &BothAppend,
 	"send-before-publish":                &SendBeforePublish,
 	"permit-time-stands":                 &PermitTimeStands,
+	"permit-reading-stale":               &PermitReadingStale,
 	"permit-never-expires":               &PermitNeverExpires,
 	"stream-continues":                   &StreamContinues,
 	"read-ignores-sequenced":             &ReadIgnoresSequenced,

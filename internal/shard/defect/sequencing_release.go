@@ -7,6 +7,7 @@ const (
 	BothAppend                     = false
 	SendBeforePublish              = false
 	PermitTimeStands               = false
+	PermitReadingStale             = false
 	PermitNeverExpires             = false
 	StreamContinues                = false
 	ReadIgnoresSequenced           = false

@@ -103,7 +103,12 @@ func (c *Core) advanceLogClock() { c.leader.logClock = c.computeLogClock(c.now) 
 // computeLogClock returns the leader's logClock, advanced to now.
 func (c *Core) computeLogClock(now clock.Reading) logClock {
 	state := c.leader.logClock
-	interval := c.filterInterval(min(now.Raw.Sub(state.reading.Raw), now.Boot.Sub(state.reading.Boot)))
+	interval := min(now.Raw.Sub(state.reading.Raw), now.Boot.Sub(state.reading.Boot))
+	// A caller may pass an older reading than an earlier call did. Returning to it would count the interval twice.
+	if interval < 0 && c.filterInterval(-interval) != 0 {
+		now = state.reading
+	}
+	interval = c.filterInterval(interval)
 	if state.hasClockStopped || c.clockStop.isActive {
 		interval, state.hasClockStopped = 0, false
 	}

@@ -116,7 +116,7 @@ func (d *delegation) takeSequencedEntries() {
 
 // updatePermit sets the permit of the next submission, and reports whether the service needs it even without one.
 func (d *delegation) updatePermit() (isDue bool) {
-	c, state := d.core, &d.routing
+	state := &d.routing
 	if !state.hasQuorum || d.permits.terms == (PermitTerms{}) {
 		d.revokePermit()
 		isDue, state.permit = state.permit.Number != 0, Permit{}
@@ -126,7 +126,7 @@ func (d *delegation) updatePermit() (isDue bool) {
 	if previous.Number == 0 {
 		d.permits.number++
 	}
-	age := previous.computeAge(c.now)
+	age := previous.computeAge(next.Reading)
 	// A backward step of a clock would make the service's time fall behind.
 	isBehind := time.Duration(float64(next.Time-previous.Time)*(1+next.MaxClockDrift)) > age+time.Microsecond/2
 	extension := next.Lifetime - max(previous.Lifetime-age, 0)
@@ -143,6 +143,10 @@ func (d *delegation) newPermit() Permit {
 	c, logClock := d.core, &d.core.leader.logClock
 	permit := Permit{PermitTerms: d.permits.terms, Time: c.convertLogClock(logClock), Reading: logClock.reading, MaxClockDrift: c.config.Timing.MaxClockDrift}
 	elapsed := time.Duration(float64(permit.Time-logClock.start) * (1 + permit.MaxClockDrift))
+	// The service may have appended the last entry after logClock.reading, and must not count the time between them again.
+	if lead := elapsed - logClock.elapsed; lead > 0 && !defect.PermitReadingStale {
+		permit.Reading = clock.Reading{Raw: permit.Reading.Raw.Add(lead), Boot: permit.Reading.Boot.Add(lead)}
+	}
 	if !c.clockStop.isActive {
 		permit.Lifetime = max(min(logClock.limit-elapsed, c.config.Timing.getMaxClockInterval()), 0)
 	}
