@@ -3,19 +3,25 @@ package main_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -26,6 +32,8 @@ type recordedNode struct {
 	process                    *supervisor.Process
 	identityDirectory          string
 	logEndPath, bootRecordPath string
+	identityFile               identityfile.Path
+	directoryID                storage.DirectoryID
 }
 
 func startRecordedNode(t *testing.T) *recordedNode {
@@ -41,7 +49,7 @@ func startRecordedNode(t *testing.T) *recordedNode {
 	path, err := identityfile.GetPath(n.identityDirectory, cluster.ID, n.node.Machine)
 	require.NoError(t, err)
 	id := getStatus(t, n.client, n.node).Replica.DirectoryID
-	n.logEndPath = path.GetLogEndPath(id)
+	n.identityFile, n.directoryID, n.logEndPath = path, id, path.GetLogEndPath(id)
 	n.bootRecordPath, err = vfs.GetVolatilePath(id.String())
 	require.NoError(t, err)
 	return n
@@ -83,7 +91,14 @@ func TestIdentityDirectoryExposesARollbackAcrossAReboot(t *testing.T) {
 		// expectedValue is empty if the node must recover.
 		expectedValue string
 	}{
-		"rollback":    {func(_ *recordedNode, rollBack func()) { rollBack() }, ""},
+		"rollback": {func(_ *recordedNode, rollBack func()) { rollBack() }, ""},
+		"record of the service": {func(n *recordedNode, rollBack func()) {
+			rollBack()
+			logEnd, err := os.ReadFile(n.logEndPath)
+			require.NoError(n.t, err)
+			require.NoError(n.t, os.Remove(n.logEndPath))
+			require.NoError(n.t, n.identityFile.StoreGrantEnd(n.directoryID, storage.GrantEnd{Batch: binary.LittleEndian.Uint64(logEnd[1:])}))
+		}, ""},
 		"no rollback": {func(*recordedNode, func()) {}, "second"},
 		"damaged record": {func(n *recordedNode, _ func()) {
 			require.NoError(n.t, os.WriteFile(n.logEndPath, bytes.Repeat([]byte{0xff}, 100), 0o600))
@@ -113,4 +128,55 @@ func TestIdentityDirectoryExposesARollbackAcrossAReboot(t *testing.T) {
 			testcluster.WaitUntil(t, n.checkRecordIsCurrent)
 		})
 	}
+}
+
+func TestUnwritableIdentityDirectoryIsReported(t *testing.T) {
+	t.Parallel()
+	n := startRecordedNode(t)
+	writeAndCheck := func() string {
+		writeKey(t, n.client, 0, "second")
+		return fmt.Sprint(slices.ContainsFunc(health.ListProblems(new(getStatus(t, n.client, n.node))), func(problem health.Problem) bool {
+			return problem.Kind == health.IdentityUnwritable
+		}))
+	}
+	// A file in place of the directory also stops root. The node may create the directory again in between.
+	path := n.identityFile.GetLogEndDirectory()
+	testcluster.WaitUntil(t, func() error { return errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)) })
+	testcluster.WaitForValue(t, "true", writeAndCheck)
+	require.NoError(t, os.Remove(path))
+	testcluster.WaitForValue(t, "false", writeAndCheck)
+}
+
+func TestServiceRecordsWhatItSyncsForAPausedFollower(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	for _, name := range []string{"a", "b", "c"} {
+		d.startMachine(name, "--enable-faults")
+	}
+	d.runCommand("init")
+	// An attempt fails if a slow write has closed a grant.
+	testcluster.WaitUntil(t, func() error {
+		for range 20 {
+			writeKey(t, d.client, 0, "opens the grants")
+			time.Sleep(10 * time.Millisecond)
+		}
+		leader, err := d.client.WaitForLeader(testcluster.NewContext(t), 0)
+		require.NoError(t, err)
+		nodes := d.client.GetCluster().Nodes
+		follower := nodes[slices.IndexFunc(nodes, func(node topology.Node) bool { return node.Shard == 0 && node.ID != leader.ID })]
+		status, pausedIndex := getStatus(t, d.client, follower), getStatus(t, d.client, leader).Replica.LastIndex
+		processID, err := d.client.FindProcessID(follower)
+		require.NoError(t, err)
+		require.NoError(t, unix.Kill(processID, unix.SIGSTOP))
+		defer func() { require.NoError(t, unix.Kill(processID, unix.SIGCONT)) }()
+		for range 20 {
+			writeKey(t, d.client, 0, "during the pause")
+			data, _ := os.ReadFile(status.Identity.File.GetGrantEndPath(status.Replica.DirectoryID))
+			if end, _ := identityfile.DecodeGrantEnd(data); end.Index > pausedIndex {
+				return nil
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return fmt.Errorf("the service of node %d has recorded no index above %d", follower.ID, pausedIndex)
+	})
 }

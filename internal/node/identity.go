@@ -59,6 +59,7 @@ func (s *identityStore) getStatus() *adminapi.IdentityStatus {
 	machine := s.getMachine()
 	return &adminapi.IdentityStatus{
 		File: s.node.options.IdentityFile, IsBound: machine.IsBound(), Incarnation: machine.Incarnation, IsRemoved: machine.Nodes[s.node.self.ID].IsRemoved,
+		LogEndError: s.describeLogEndFailure(),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -21,11 +22,11 @@ func encodeEpochRecord(record epochRecord) []byte {
 	for _, epoch := range record.epochs {
 		fields = wire.AppendUint(fields, epoch)
 	}
-	return encodeRecord(fields)
+	return identityfile.EncodeRecord(fields)
 }
 
 func decodeEpochRecord(data []byte, minShardCount int) (epochRecord, error) {
-	return decodeRecord(data, func(reader *wire.Reader) epochRecord {
+	return identityfile.DecodeRecord(data, func(reader *wire.Reader) epochRecord {
 		record := epochRecord{origin: raft.HistoryID(reader.ReadUint())}
 		for range reader.ReadCount(1) {
 			record.epochs = append(record.epochs, raft.Epoch(reader.ReadUint()))

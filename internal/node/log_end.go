@@ -2,7 +2,9 @@ package node
 
 import (
 	"encoding/binary"
+	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -12,7 +14,7 @@ import (
 const logEndFieldSize = 8
 
 func encodeLogEnd(end storage.LogEnd) []byte {
-	return encodeRecord(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, end.Batch), uint64(end.GrantIndex)))
+	return identityfile.EncodeRecord(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, end.Batch), uint64(end.GrantIndex)))
 }
 
 func readLogEnd(reader *wire.Reader) storage.LogEnd {
@@ -22,14 +24,28 @@ func readLogEnd(reader *wire.Reader) storage.LogEnd {
 }
 
 // loadLogEnd implements storage.Options.LoadLogEnd.
-func (s *identityStore) loadLogEnd(id storage.DirectoryID) (end storage.LogEnd) {
+func (s *identityStore) loadLogEnd(id storage.DirectoryID) (end storage.LogEnd, grantEnd storage.GrantEnd) {
 	if s.logEnds != nil {
 		loadRecord(s.node.logger, s.node.options.IdentityFile.GetLogEndPath(id), func(data []byte) (err error) {
-			end, err = decodeRecord(data, readLogEnd)
+			end, err = identityfile.DecodeRecord(data, readLogEnd)
+			return err
+		})
+		loadRecord(s.node.logger, s.node.options.IdentityFile.GetGrantEndPath(id), func(data []byte) (err error) {
+			grantEnd, err = identityfile.DecodeGrantEnd(data)
 			return err
 		})
 	}
-	return end
+	return end, grantEnd
+}
+
+// describeLogEndFailure returns an empty string unless the recorded log end has stopped following the log.
+func (s *identityStore) describeLogEndFailure() string {
+	if s.logEnds != nil {
+		if err := s.logEnds.checkWrites(time.Now()); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
 }
 
 // recordLogEnd does not block. It runs with each batch report, and once after the event loop.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -43,7 +44,7 @@ func (n *node) openMachineRecord() *machineRecord {
 		r.files = append(r.files, n.newRecordFile(n.options.HistoryFile))
 	}
 	decode := func(data []byte) (err error) {
-		r.history, err = decodeRecord(data, identity.ReadHistory)
+		r.history, err = identityfile.DecodeRecord(data, identity.ReadHistory)
 		return err
 	}
 	for _, file := range r.files {
@@ -57,7 +58,7 @@ func (n *node) openMachineRecord() *machineRecord {
 func (r *machineRecord) storeHistory(history identity.History) {
 	r.history = history
 	for _, file := range r.files {
-		file.storeContent(encodeRecord(identity.AppendHistory(nil, history)))
+		file.storeContent(identityfile.EncodeRecord(identity.AppendHistory(nil, history)))
 	}
 }
 

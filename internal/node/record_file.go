@@ -1,48 +1,23 @@
 package node
 
 import (
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const (
-	recordVersion            = 1
-	recordChecksumSize       = 8
+	// maxRecordWriteDuration is the time after which a write in progress counts as failed.
+	maxRecordWriteDuration   = 10 * time.Second
 	recordWriteRetryInterval = 10 * time.Second
 )
-
-// encodeRecord returns fields between a format version and a checksum.
-func encodeRecord(fields []byte) []byte {
-	data := append([]byte{recordVersion}, fields...)
-	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
-}
-
-// decodeRecord verifies a result of encodeRecord, and returns the zero value with an error.
-func decodeRecord[Record any](data []byte, readFields func(*wire.Reader) Record) (zero Record, err error) {
-	size := len(data) - recordChecksumSize
-	if size < 0 || binary.LittleEndian.Uint64(data[size:]) != xxhash.Sum64(data[:size]) {
-		return zero, errors.New("checksum mismatch")
-	}
-	reader := wire.NewReader(data[:size])
-	if version := reader.ReadUint(); version != recordVersion {
-		reader.Fail("format version is %d, expected %d", version, recordVersion)
-	}
-	record := readFields(&reader)
-	if err := reader.Finish(); err != nil {
-		return zero, err
-	}
-	return record, nil
-}
 
 // recordFile is a small file of evidence against outdated directories. It is replaced in the background.
 type recordFile struct {
@@ -50,6 +25,26 @@ type recordFile struct {
 	logger *slog.Logger
 	// pending holds the newest write that has not begun yet.
 	pending chan func() error
+	// state is nil before the first write.
+	state atomic.Pointer[recordState]
+}
+
+type recordState struct {
+	// lastError is the result of the last completed write, and startTime is zero unless another is in progress.
+	lastError error
+	startTime time.Time
+}
+
+// checkWrites returns an error if the last write has failed, or the current one is overdue at now.
+func (f *recordFile) checkWrites(now time.Time) error {
+	state := f.state.Load()
+	if state == nil {
+		return nil
+	}
+	if !state.startTime.IsZero() && now.Sub(state.startTime) >= maxRecordWriteDuration {
+		return fmt.Errorf("a write to %s has not completed within %v", f.path, maxRecordWriteDuration)
+	}
+	return state.lastError
 }
 
 // newRecordFile returns a file whose last content is written before the node exits.
@@ -104,6 +99,7 @@ func (f *recordFile) runPendingWrites() {
 	var write func() error
 	var retry <-chan time.Time
 	var warningTime time.Time
+	var err error
 	for {
 		select {
 		case write = <-f.pending:
@@ -113,7 +109,9 @@ func (f *recordFile) runPendingWrites() {
 			return
 		}
 		retry = nil
-		if err := write(); err != nil {
+		f.state.Store(&recordState{err, time.Now()})
+		err = write()
+		if f.state.Store(&recordState{lastError: err}); err != nil {
 			if time.Since(warningTime) >= recordWriteRetryInterval {
 				warningTime = time.Now()
 				f.logger.Warn("cannot store a record of the cluster's history", "file", f.path, "error", err)

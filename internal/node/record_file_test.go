@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -21,4 +22,21 @@ func TestRecordIsOverwrittenIfNoFileCanBeCreated(t *testing.T) {
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "current", string(actual))
+}
+
+func TestOverdueRecordCountsAsFailed(t *testing.T) {
+	n := &node{logger: slog.New(slog.DiscardHandler)}
+	file, barrier := n.newRecordFile("record"), make(chan struct{})
+	earlierTime := time.Now()
+	file.scheduleWrite(func() error {
+		barrier <- struct{}{}
+		<-barrier
+		return nil
+	})
+	<-barrier
+	require.NoError(t, file.checkWrites(earlierTime))
+	require.ErrorContains(t, file.checkWrites(time.Now().Add(maxRecordWriteDuration)), "has not completed")
+	close(barrier)
+	require.NoError(t, n.closeFunctions[0]())
+	require.NoError(t, file.checkWrites(time.Now().Add(maxRecordWriteDuration)))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -21,7 +22,7 @@ func (n *node) checkReplicaCount() error {
 	cluster, shard, state := n.options.Cluster, n.self.Shard, n.store.GetHardState()
 	file, recorded := n.newRecordFile(filepath.Join(n.options.DataDirectory, storage.ReplicaCountName)), 0
 	file.loadContent(func(data []byte) (err error) {
-		recorded, err = decodeRecord(data, func(reader *wire.Reader) int { return int(reader.ReadBounded(topology.MaxReplicaCount)) })
+		recorded, err = identityfile.DecodeRecord(data, func(reader *wire.Reader) int { return int(reader.ReadBounded(topology.MaxReplicaCount)) })
 		return err
 	})
 	actual, membersHash := cluster.ReplicaCount, state.History.Settings.InitialMembersHash
@@ -34,7 +35,7 @@ func (n *node) checkReplicaCount() error {
 	}
 	isInferable := cluster.HasGeneratedInitialMembers(shard, cmp.Or(cluster.GetFixedSettings(shard).InitialMembersHash, membersHash))
 	if recorded != actual && (recorded != 0 || !isInferable) {
-		file.storeContent(encodeRecord(wire.AppendUint(nil, actual)))
+		file.storeContent(identityfile.EncodeRecord(wire.AppendUint(nil, actual)))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"path/filepath"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/node/transport"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
@@ -33,7 +34,7 @@ func (n *node) openShardHistories(own identity.History) *shardHistories {
 		stored: make([]identity.History, n.options.Cluster.GetInitialShardCount()),
 	}
 	s.file.loadContent(func(data []byte) error {
-		stored, err := decodeRecord(data, func(reader *wire.Reader) (histories []identity.History) {
+		stored, err := identityfile.DecodeRecord(data, func(reader *wire.Reader) (histories []identity.History) {
 			for reader.Len() > 0 && reader.Err() == nil {
 				histories = append(histories, identity.ReadHistory(reader))
 			}
@@ -106,5 +107,5 @@ func (s *shardHistories) storeHistories() {
 	for _, history := range s.stored {
 		fields = identity.AppendHistory(fields, history)
 	}
-	s.file.storeContent(encodeRecord(fields))
+	s.file.storeContent(identityfile.EncodeRecord(fields))
 }

@@ -17,7 +17,7 @@ func (n *node) newSharedLogClient() storage.Service {
 	if n.options.ServiceDirectory == "" || !servicelink.IsLogEnabled() {
 		return nil
 	}
-	n.logClient = &sharedlog.Client{}
+	n.logClient = &sharedlog.Client{IdentityFile: n.options.IdentityFile}
 	// Another volume may be less durable, and would be missing from a snapshot of the node's.
 	if findDevice(n.options.ServiceDirectory) != findDevice(n.options.DataDirectory) {
 		n.logger.Info("the node uses only its own log, because the shared log is on another file system", "service_dir", n.options.ServiceDirectory)

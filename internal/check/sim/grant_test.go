@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -14,6 +15,7 @@ var grantScenarios = map[string]forkScenario{
 	"only a former voter answers":        {5, (*fork).writeWithFormerVoter, []string{"former-voter-counts"}},
 	"only a replaced directory answers":  {3, (*fork).readWithReplacedDirectory, []string{"round-ignores-generation"}},
 	"power loss directly after a replay": {3, (*fork).cutPowerAfterReplay, []string{"replay-unsynced"}},
+	"rollback of paused followers":       {3, (*fork).rollBackPausedFollowers, []string{"grant-end-ignored"}},
 	"power loss after services stall":    {5, func(f *fork) { f.earlierWriteCount, f.pausesServices = 2, true; f.meetHoldersAfterCommitDelay() }, []string{"stalled-commit-unstored"}},
 }
 
@@ -69,6 +71,30 @@ func (f *fork) readWithReplacedDirectory() {
 }
 
 // cutPowerAfterReplay restarts a follower beside the unsynced write of a killed service.
+// rollBackPausedFollowers erases a write that only their services have acknowledged, while the leader is down.
+func (f *fork) rollBackPausedFollowers() {
+	f.openRoutes()
+	var images []machineImage
+	for _, n := range f.followers {
+		n.identityFile = &identity.Machine{}
+		n.pauseFor(never)
+		images = append(images, n.captureMachineImage())
+	}
+	index := f.leader.process.replica.GetStatus().LastIndex + 1
+	f.writeUnreadKey()
+	// A slow disk may have ended a grant.
+	if !f.pollUntil(f.scaleTimeout(0.1), func() bool { return f.leader.process.replica.GetStatus().CommitIndex >= index }) {
+		return
+	}
+	f.leader.endProcess(exitPowerLoss, never)
+	for position, n := range f.followers {
+		n.endProcess(exitPowerLoss, 0)
+		n.rollBackMachine(images[position])
+		n.isDamaged = true
+	}
+	f.requireNoLeader("a volume that lacks a write which its service has acknowledged")
+}
+
 func (f *fork) cutPowerAfterReplay() {
 	f.openRoutes()
 	target := f.followers[0]

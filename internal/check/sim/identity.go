@@ -26,7 +26,9 @@ func (n *node) checkJoin(offered, assigned raft.HistoryID) error {
 	return n.getMachine().CheckJoin(n.id, offered, assigned, 0)
 }
 
-func (n *node) loadLogEnd(id storage.DirectoryID) storage.LogEnd { return n.logEnds[id] }
+func (n *node) loadLogEnd(id storage.DirectoryID) (storage.LogEnd, storage.GrantEnd) {
+	return n.logEnds[id], n.grantEnds[id]
+}
 
 // recordLogEnd has no lag, so every run proves that no record makes an intact node recover.
 func (n *node) recordLogEnd() {
@@ -35,9 +37,17 @@ func (n *node) recordLogEnd() {
 	}
 }
 
+// recordStalledGrants follows each output of the service, for the same proof.
+func (s *serviceProcess) recordStalledGrants() {
+	for _, stalled := range s.service.ListStalledGrants() {
+		s.node.grantEnds[stalled.DirectoryID] = stalled.End
+	}
+}
+
 func (n *node) dropLogEnds() {
 	if n.identityFile == nil {
 		clear(n.logEnds)
+		clear(n.grantEnds)
 	}
 }
 
@@ -129,6 +139,7 @@ func (c *cluster) checkReplacedDirectories() {
 		n.disk.RollBack(dataDirectory, images[index])
 		// The list of directories must suffice, because release 0.4.0 has recorded no log ends.
 		clear(n.logEnds)
+		clear(n.grantEnds)
 		n.isDamaged, n.mayBeSuperseded = true, true
 	}
 	c.requireNoLeader("a directory that it has replaced since")

@@ -72,7 +72,8 @@ type node struct {
 	// identityFile is that of the machine. It is nil except in checkIdentityFiles.
 	identityFile *identity.Machine
 	// logEnds is beside identityFile. Without that file it is dropped at each damage, so that the other defenses stay tested.
-	logEnds map[storage.DirectoryID]storage.LogEnd
+	logEnds   map[storage.DirectoryID]storage.LogEnd
+	grantEnds map[storage.DirectoryID]storage.GrantEnd
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
 	maxSentTerm  raft.Term
 	maxSentIndex raft.Index
@@ -129,7 +130,7 @@ func (c *cluster) newNode(id raft.NodeID, members raft.Membership) *node {
 	n := &node{
 		cluster: c, id: id, members: members, timing: c.settings.Timing,
 		clock: nodeClock{now: &c.now}, disk: vfs.NewMemory(uint64(c.random.Uint32())), restartDelay: never,
-		logEnds: map[storage.DirectoryID]storage.LogEnd{},
+		logEnds: map[storage.DirectoryID]storage.LogEnd{}, grantEnds: map[storage.DirectoryID]storage.GrantEnd{},
 	}
 	n.clock.resetOrigin(c.random)
 	n.clock.setRate(1)

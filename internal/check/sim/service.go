@@ -182,7 +182,8 @@ func (s *serviceProcess) handleInputs() {
 }
 
 func (s *serviceProcess) flushOutput() {
-	if s.service.FlushOutput(); s.service.HasUnstoredCommits() && !s.isCommitTimerScheduled {
+	s.service.FlushOutput()
+	if s.recordStalledGrants(); s.service.HasUnstoredCommits() && !s.isCommitTimerScheduled {
 		s.isCommitTimerScheduled = true
 		s.scheduleStep(service.CommitRecordDelay, func() {
 			s.postInput(func() {

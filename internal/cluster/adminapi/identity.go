@@ -14,4 +14,6 @@ type IdentityStatus struct {
 	Incarnation raft.HistoryID `json:"incarnation,omitzero"`
 	// IsRemoved is true if the node has seen its removal from the shard, on any directory.
 	IsRemoved bool `json:"is_removed,omitempty"`
+	// LogEndError, unless empty, is why the node cannot record the end of its log beside File.
+	LogEndError string `json:"log_end_error,omitempty"`
 }

@@ -63,6 +63,7 @@ func TestLeaderStatusYieldsProblemsOfTheNodeAtFault(t *testing.T) {
 		"memory below the warning":     {setMemoryPercent(69), "", true},
 		"memory near the limit":        {setMemoryPercent(70), "memory_near_limit:1", true},
 		"memory at the limit":          {setMemoryPercent(100), "memory_limit:1", false},
+		"unwritable identity volume":   {func(s *nodeStatus) { s.Identity = &adminapi.IdentityStatus{LogEndError: "EROFS"} }, "identity_unwritable:1", true},
 		"follower without memory":      {func(s *nodeStatus) { s.Conditions.IsMemberOutOfMemory = true }, "", false},
 		"no memory in earlier release": {func(s *nodeStatus) { s.Replica.MachineMemory.IsRefusingWrites = true }, "memory_low:1", false},
 	} {

@@ -126,6 +126,9 @@ func (p *Problems) addResourceProblems(status *adminapi.NodeStatus) {
 	if conditions.MeanLoopLag >= slowThreshold {
 		p.AddProblem(LoopLag, id, "the event loop of node %d lags by %v", roundDuration(conditions.MeanLoopLag))
 	}
+	if identity := status.Identity; identity != nil && identity.LogEndError != "" {
+		p.AddProblem(IdentityUnwritable, id, "node %d cannot write to its identity directory, and could miss a restore of its data volume (%s)", identity.LogEndError)
+	}
 	if status.Replica.MachineMemory.IsRefusingWrites {
 		p.AddProblem(MemoryLow, id, "the machine of node %d is low on memory, so writes that add data are refused")
 	}

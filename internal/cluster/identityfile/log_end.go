@@ -1,6 +1,7 @@
 package identityfile
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -23,10 +25,36 @@ func (p Path) GetLogEndPath(id storage.DirectoryID) string {
 
 // StoreLogEnd durably writes record, whose size must be constant and at most a sector. Only the first call for id changes metadata.
 func (p Path) StoreLogEnd(id storage.DirectoryID, record []byte) error {
-	if info, err := os.Stat(p.GetLogEndPath(id)); err != nil || info.Size() != int64(len(record)) {
-		return p.createLogEnd(id, record)
+	return p.storeRecord(p.GetLogEndPath(id), record)
+}
+
+// GetGrantEndPath returns the file that the machine service writes for id.
+func (p Path) GetGrantEndPath(id storage.DirectoryID) string { return p.GetLogEndPath(id) + ".service" }
+
+// StoreGrantEnd durably writes end.
+func (p Path) StoreGrantEnd(id storage.DirectoryID, end storage.GrantEnd) error {
+	fields, err := binary.Append(nil, binary.LittleEndian, end)
+	if err != nil {
+		return err
 	}
-	file, err := os.OpenFile(p.GetLogEndPath(id), os.O_WRONLY|unix.O_DSYNC, 0)
+	return p.storeRecord(p.GetGrantEndPath(id), EncodeRecord(fields))
+}
+
+// DecodeGrantEnd parses the content of GetGrantEndPath.
+func DecodeGrantEnd(data []byte) (storage.GrantEnd, error) {
+	return DecodeRecord(data, func(reader *wire.Reader) (end storage.GrantEnd) {
+		if _, err := binary.Decode(reader.ReadFixed(binary.Size(end)), binary.LittleEndian, &end); err != nil {
+			reader.Fail("%v", err)
+		}
+		return end
+	})
+}
+
+func (p Path) storeRecord(path string, record []byte) error {
+	if info, err := os.Stat(path); err != nil || info.Size() != int64(len(record)) {
+		return p.createLogEnd(path, record)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC, 0)
 	if err != nil {
 		return err
 	}
@@ -34,9 +62,9 @@ func (p Path) StoreLogEnd(id storage.DirectoryID, record []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-func (p Path) createLogEnd(id storage.DirectoryID, record []byte) error {
+func (p Path) createLogEnd(path string, record []byte) error {
 	if err := os.Mkdir(p.GetLogEndDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(vfs.ReplaceFile(p.GetLogEndPath(id), record, 0o600), vfs.SyncDirectory(p.GetDirectory()))
+	return errors.Join(vfs.ReplaceFile(path, record, 0o600), vfs.SyncDirectory(p.GetDirectory()))
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -40,8 +41,9 @@ type activeLog struct {
 }
 
 type member struct {
-	node  raft.NodeID
-	owner *shm.OwnerView
+	node         raft.NodeID
+	owner        *shm.OwnerView
+	identityFile identityfile.Path
 }
 
 func (s *Server) maintainLog() {
@@ -50,6 +52,9 @@ func (s *Server) maintainLog() {
 	if log == nil {
 		s.startLog()
 		return
+	}
+	if s.recordStalledGrants(); log.service.GetStatistics().OpenGrantCount > 0 {
+		s.recorder.timer.Reset(fileCheckInterval / 2)
 	}
 	if log.service.EndAbandonedGrants(); !log.isVerifying {
 		log.isVerifying = true

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
@@ -20,6 +21,8 @@ type Client struct {
 	IsStopping bool
 	// UsesOwnLog makes the client only release logs. Set it before StartClient.
 	UsesOwnLog bool
+	// IdentityFile is empty if the machine has none. Set it before StartClient.
+	IdentityFile identityfile.Path
 	// Reporter needs an acceptor of its own. Unlike the rest, it is safe on any goroutine.
 	Reporter machinelink.Reporter
 
@@ -148,6 +151,8 @@ func (c *Client) Close() error {
 
 // AcceptService is a servicelink.Acceptor.
 func (c *Client) AcceptService(conn *servicelink.Conn) servicelink.Handler {
+	// A failure ends the connection.
+	_ = conn.SendMessage(servicelink.Message{Kind: kindIdentityFile, Payload: []byte(c.IdentityFile)})
 	return serviceHandler{c, conn}
 }
 

@@ -29,6 +29,8 @@ const (
 	kindNotBusy
 	// kindAlarm passes the service's commitAlarm.
 	kindAlarm
+	// kindIdentityFile tells the service the path of the node's identity file, before any grant.
+	kindIdentityFile
 )
 
 var referenceFields = wire.TaggedFields[storage.SharedLogReference]{

@@ -3,6 +3,7 @@ package sharedlog
 import (
 	"os"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
@@ -25,7 +26,7 @@ func (s *Server) acceptNode(conn *servicelink.Conn) servicelink.Handler {
 			s.maintainLog()
 		}
 	})
-	return nodeHandler{s, conn}
+	return &nodeHandler{server: s, conn: conn}
 }
 
 func (s *Server) sendLoad(conn *servicelink.Conn) {
@@ -50,7 +51,7 @@ func (s *Server) offerLog(conn *servicelink.Conn) {
 func (s *Server) acceptGrant(terms grant.Terms, segment *grant.Segment, node grantor) {
 	if log := s.active; log != nil {
 		if previous, found := log.members[terms.Shard]; !found || previous.node == terms.Node {
-			log.members[terms.Shard] = member{terms.Node, node.OwnerView}
+			log.members[terms.Shard] = member{terms.Node, node.OwnerView, node.identityFile}
 		} else if !previous.owner.IsAlive() {
 			s.abandonLog()
 		}
@@ -66,12 +67,17 @@ func (s *Server) acceptGrant(terms grant.Terms, segment *grant.Segment, node gra
 type nodeHandler struct {
 	server *Server
 	conn   *servicelink.Conn
+	// identityFile is empty for a node of 0.4.0.
+	identityFile identityfile.Path
 }
 
-func (h nodeHandler) HandleMessage(message servicelink.Message) error {
+func (h *nodeHandler) HandleMessage(message servicelink.Message) error {
 	switch message.Kind {
 	case kindGrant:
 		return h.receiveGrant(message)
+	case kindIdentityFile:
+		h.identityFile = identityfile.Path(message.Payload)
+		return nil
 	case kindOnlyLog:
 		return h.releaseEarlierLogs(message)
 	default:
@@ -79,14 +85,14 @@ func (h nodeHandler) HandleMessage(message servicelink.Message) error {
 	}
 }
 
-func (h nodeHandler) HandleClose() { h.server.loop.Post(func() { delete(h.server.conns, h.conn) }) }
+func (h *nodeHandler) HandleClose() { h.server.loop.Post(func() { delete(h.server.conns, h.conn) }) }
 
-func (h nodeHandler) receiveGrant(message servicelink.Message) error {
+func (h *nodeHandler) receiveGrant(message servicelink.Message) error {
 	terms, err := grant.DecodeTerms(message.Payload)
 	if err != nil {
 		return err
 	}
-	node := grantor{OwnerView: h.conn.Owner}
+	node := grantor{OwnerView: h.conn.Owner, identityFile: h.identityFile}
 	if node.signal, err = receiveSignal(message, 2); err != nil {
 		return err
 	}
@@ -103,7 +109,7 @@ func (h nodeHandler) receiveGrant(message servicelink.Message) error {
 	return nil
 }
 
-func (h nodeHandler) releaseEarlierLogs(message servicelink.Message) error {
+func (h *nodeHandler) releaseEarlierLogs(message servicelink.Message) error {
 	s := h.server
 	reference, err := decodeReference(message.Payload)
 	if err != nil {
@@ -120,8 +126,9 @@ func (h nodeHandler) releaseEarlierLogs(message servicelink.Message) error {
 // grantor implements service.Grantor.
 type grantor struct {
 	*shm.OwnerView
-	signal signal
-	memory *shm.Segment
+	signal       signal
+	memory       *shm.Segment
+	identityFile identityfile.Path
 }
 
 func (g grantor) WakeNode() { g.signal.raiseSignal() }

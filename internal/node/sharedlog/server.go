@@ -48,6 +48,7 @@ type Server struct {
 	isCreating     bool
 	hasSubmissions bool
 	pacer          pacer
+	recorder       grantRecorder
 	unflushedPipes []*writePipe
 	// loopLag is an injected fault.
 	loopLag time.Duration
@@ -71,6 +72,7 @@ func NewServer(options Options) (*Server, error) {
 	}
 	s.executor.GetWriteDeadline = func() int64 { return math.MaxInt64 }
 	s.timer, s.commitTimer = loop.NewTimer(s.maintainLog), loop.NewTimer(s.addCommitRecords)
+	s.recorder.timer, s.recorder.stored = loop.NewTimer(s.recordStalledGrants), map[int]service.StalledGrant{}
 	return s, nil
 }
 

@@ -110,6 +110,8 @@ var (
 	RecordedLogEndIgnored bool
 	// RecordedGrantIgnored compares only the node's own log with that record.
 	RecordedGrantIgnored bool
+	// GrantEndIgnored omits the record that the machine service writes for a paused node.
+	GrantEndIgnored bool
 	// ForeignLeaderJoined lets an empty node follow a leader of another incarnation than its machine's.
 	ForeignLeaderJoined bool
 	// WipedNodeVotes lets a recovering node vote.
@@ -240,6 +242,7 @@ var Switches = map[string]*bool{
 	"history-unchecked":         &HistoryUnchecked,
 	"foreign-directory-votes":   &ForeignDirectoryVotes,
 	"unlisted-directory-votes":  &UnlistedDirectoryVotes,
+	"grant-end-ignored":         &GrantEndIgnored,
 	"recorded-log-end-ignored":  &RecordedLogEndIgnored,
 	"recorded-grant-ignored":    &RecordedGrantIgnored,
 	"foreign-leader-joined":     &ForeignLeaderJoined,

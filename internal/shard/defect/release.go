@@ -28,6 +28,7 @@ const (
 	UnlistedDirectoryVotes  = false
 	RecordedLogEndIgnored   = false
 	RecordedGrantIgnored    = false
+	GrantEndIgnored         = false
 	ForeignLeaderJoined     = false
 	HistoryUnchecked        = false
 	WipedNodeVotes          = false

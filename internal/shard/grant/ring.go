@@ -62,6 +62,9 @@ func (r *Ring) GetUsedSize() uint64 {
 	return r.end.GetPosition() - start
 }
 
+// GetConsumedSize returns the size of all records that the reader has consumed.
+func (r *Ring) GetConsumedSize() uint64 { return r.start.GetPosition() }
+
 // ConsumeRecord copies the next record of a ring that is not empty into buffer. It trusts nothing in the shared memory.
 func (r *Ring) ConsumeRecord(buffer []byte) ([]byte, error) {
 	start, _ := r.start.Load()

@@ -107,9 +107,10 @@ type openGrant struct {
 
 	isChanged, needsWake, hasEnded bool
 
-	follower  followerState
-	leader    leaderState
-	sequencer sequencer
+	consumption consumption
+	follower    followerState
+	leader      leaderState
+	sequencer   sequencer
 }
 
 // New returns a service without grants.
@@ -169,6 +170,7 @@ func (s *Service) refuseGrant(g *openGrant, cause error) {
 func (s *Service) endGrant(g *openGrant) {
 	if !g.hasEnded {
 		g.hasEnded = true
+		g.observeConsumption()
 		s.refuseUnanswered(g)
 		s.returnWrites(g)
 		delete(s.grantsByID, g.terms.ID)

@@ -30,7 +30,7 @@ func (s *Store) replayGrant(replay *logReplay, contents *Contents) error {
 	g.terms = grant.Terms{ID: named.id, Term: contents.State.Term}
 	g.lastIndex, g.commit, g.commitAck = contents.getLastIndex(), contents.Commit, replay.last.commitAck
 	err = cmp.Or(err, scan.damage, g.replayItems(scan.listItems(), replay.newestNumber))
-	if err := cmp.Or(err, s.checkRecordedGrant(LogEnd{replay.newestNumber, g.lastIndex})); err != nil && !defect.LostSharedLogIgnored {
+	if err := cmp.Or(err, s.checkRecordedGrant(named.id, LogEnd{replay.newestNumber, g.lastIndex})); err != nil && !defect.LostSharedLogIgnored {
 		if err := replay.recordIfDamage(fmt.Errorf("shared log %s: %w", logPath, err)); err != nil {
 			return err
 		}

@@ -15,24 +15,42 @@ type LogEnd struct {
 	GrantIndex raft.Index
 }
 
+// GrantEnd is what the machine service records in place of a node that does not consume its grant, such as a paused one.
+type GrantEnd struct {
+	// Batch was synced by the node, and Index by the service under the grant ID. The node may have synced later batches that name ID.
+	Batch uint64
+	ID    raft.GrantID
+	Index raft.Index
+}
+
 // GetLogEnd must follow LoadContents and any ReleaseGrant.
 func (s *Store) GetLogEnd() LogEnd { return LogEnd{s.GetSyncedBatch(), s.GetSyncedGrantIndex()} }
 
 // checkRecordedBatch returns a cause of recovery if Options.LoadLogEnd has a batch of id after newestBatch.
 func (s *Store) checkRecordedBatch(id DirectoryID, newestBatch uint64) error {
 	if s.options.LoadLogEnd != nil && !defect.RecordedLogEndIgnored {
-		s.recordedEnd = s.options.LoadLogEnd(id)
+		s.recordedEnd, s.recordedGrantEnd = s.options.LoadLogEnd(id)
 	}
-	if newestBatch < s.recordedEnd.Batch {
-		return fmt.Errorf("the data directory was rolled back: it ends at batch %d, but the identity directory records the synced batch %d", newestBatch, s.recordedEnd.Batch)
+	if defect.GrantEndIgnored {
+		s.recordedGrantEnd = GrantEnd{}
+	}
+	if recordedBatch := max(s.recordedEnd.Batch, s.recordedGrantEnd.Batch); newestBatch < recordedBatch {
+		return fmt.Errorf("the data directory was rolled back: it ends at batch %d, but the identity directory records the synced batch %d", newestBatch, recordedBatch)
 	}
 	return nil
 }
 
-// checkRecordedGrant returns damage if the replay of a shared log has ended before the record. A later batch holds all entries of the grant.
-func (s *Store) checkRecordedGrant(replayed LogEnd) error {
-	if replayed.Batch == s.recordedEnd.Batch && replayed.GrantIndex < s.recordedEnd.GrantIndex && !defect.RecordedGrantIgnored {
-		return formatDamage("it ends at index %d, but the identity directory records the synced index %d", replayed.GrantIndex, s.recordedEnd.GrantIndex)
+// checkRecordedGrant returns damage if the replay of the grant id has ended before a record. A later batch holds all entries of the grant.
+func (s *Store) checkRecordedGrant(id raft.GrantID, replayed LogEnd) error {
+	var recordedIndex raft.Index
+	if replayed.Batch == s.recordedEnd.Batch {
+		recordedIndex = s.recordedEnd.GrantIndex
+	}
+	if id == s.recordedGrantEnd.ID {
+		recordedIndex = max(recordedIndex, s.recordedGrantEnd.Index)
+	}
+	if replayed.GrantIndex < recordedIndex && !defect.RecordedGrantIgnored {
+		return formatDamage("it ends at index %d, but the identity directory records the synced index %d", replayed.GrantIndex, recordedIndex)
 	}
 	return nil
 }

@@ -98,8 +98,8 @@ type Options struct {
 	RecoveryID string
 	// CheckDirectory, unless nil, returns the cause for which an intact directory must recover.
 	CheckDirectory func(DirectoryID, raft.HardState) error
-	// LoadLogEnd, unless nil, returns a result of GetLogEnd for that ID, or the zero value. A directory that lacks it recovers.
-	LoadLogEnd func(DirectoryID) LogEnd
+	// LoadLogEnd, unless nil, returns a result of GetLogEnd and the service's record for that ID, or zero values. A directory that lacks either recovers.
+	LoadLogEnd func(DirectoryID) (LogEnd, GrantEnd)
 	// AllowsEmptyRecovery suppresses ErrNothingToRecover. The caller must know that the volume is mounted.
 	AllowsEmptyRecovery bool
 	// Random is the source of directory and segment IDs. nil selects crypto/rand.
@@ -135,8 +135,9 @@ type Store struct {
 	// isLogEndKnown is true if Open found the last synced batch named by a seal or by the boot record.
 	// Timestamps are then not needed as evidence of a copy.
 	isLogEndKnown bool
-	// recordedEnd is the result of Options.LoadLogEnd, unless Open has found another cause of recovery first.
-	recordedEnd LogEnd
+	// recordedEnd and recordedGrantEnd are the results of Options.LoadLogEnd, unless Open has found another cause of recovery first.
+	recordedEnd      LogEnd
+	recordedGrantEnd GrantEnd
 
 	// commitAck and uncertainEnd are set by LoadContents.
 	commitAck      raft.Index
