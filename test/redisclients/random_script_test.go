@@ -63,11 +63,12 @@ func TestRandomScriptsMatchValkey(t *testing.T) {
 	})
 }
 
+// The scripts return their elements, because a loop over them can exceed the time budget on an overloaded host.
 func TestLargeConstructorsMatchValkey(t *testing.T) {
 	forEachServer(t, func(t *testing.T, _ uint64, exchange func(...[]string) (expected, actual []string)) {
 		for _, length := range []int{25_549, 25_550, 25_551, 25_552, 25_600, 32_000} {
 			for _, last := range []string{"2", "unpack({2, 3})", "x = 2"} {
-				source := "local sum, list = 0, {" + strings.Repeat("1,", length-1) + last + "} for i, n in pairs(list) do sum = sum + (tonumber(i) or 0) * n end return {sum, #list}"
+				source := "local list = {" + strings.Repeat("1,", length-1) + last + "} return {list, #list, next(list, #list)}"
 				expected, actual := exchange([]string{"EVAL", source, "0"})
 				require.Equal(t, expected, actual, "%d elements that end with %s", length, last)
 			}
