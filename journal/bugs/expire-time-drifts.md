@@ -7,7 +7,9 @@
 **Fix.** From feature version 5, a key whose expiry is given as a Unix time stores that time as its last attribute, for as long as it keeps that TTL. `EXPIRETIME` returns it, and `GT` and `LT` compare it.
 The key still expires by the log's clock, and so can exist after that time. Expiry by the wall clock would let one wrong clock delete keys early. For a relative TTL, or one set before the upgrade, the reply remains an estimate.
 
-**Tests.** `TestExpireTimeReturnsTheTimeThatWasSet`, `TestUnixExpiryLastsAsLongAsItsTTL`, `TestUnixTimeIsProposedOnlyFromItsFeatureVersion`.
+A checker found that the replay of an archive from a base before the upgrade could store such a time in a snapshot of version 3, which `restore` would give to nodes of 0.4.0. That state now requires feature version 5 too.
+
+**Tests.** `TestReplayedUnixExpiryNeedsTheFeatureVersion`, `TestExpireTimeReturnsTheTimeThatWasSet`, `TestUnixExpiryLastsAsLongAsItsTTL`, `TestUnixTimeIsProposedOnlyFromItsFeatureVersion`.
 
 **Cost.** By the encoding, about 15 bytes for such a key, or 6 if it has been charged. Other keys are unchanged.
 

@@ -66,6 +66,9 @@ func (s *State) ReplayFeedRecord(record *FeedRecord) error {
 
 func (s *State) storeEffect(effect *FeedEffect, expiry raft.LogTime) {
 	if effect.Kind.IsKeyEffect() {
+		if !s.hasExtendedRecords() && decodeUnixExpiry(effect.attributes) != 0 {
+			s.observeGeneration(firstSerialGeneration) // The replay began before the source enabled extended records.
+		}
 		switch lookup := s.keys.findKey(effect.Key); {
 		case effect.Kind == EffectPutKey && !effect.KeepsValue:
 			contents := effect.getContents(expiry)

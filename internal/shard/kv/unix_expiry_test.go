@@ -87,3 +87,22 @@ func TestUnixExpiryNeedsTheFeatureVersion(t *testing.T) {
 		require.Equal(t, expected, shard.GetUnixExpiry(expire.Keys[0]))
 	}
 }
+
+// The replicas of release 0.4.0 would drop the Unix time at the next write, and so diverge from the others.
+func TestReplayedUnixExpiryNeedsTheFeatureVersion(t *testing.T) {
+	for _, value := range []string{"100", strings.Repeat("v", 1000)} {
+		shard := newTestMove(t).source
+		shard.runCommand(newSet("key", value, 0))
+		state, cursor := restoreState(t, 3, takeSnapshot(shard.State)), shard.GetFeedEnd()
+		t.Cleanup(state.Close)
+		shard.shardVersion = raft.FeatureVersionCorrections
+		shard.runCommand(newKeyCommand(OpExpire, "key", time.Hour, testUnixExpiry))
+		for _, record := range readFeedRecords(t, shard.State, cursor) {
+			require.NoError(t, state.ReplayFeedRecord(&record))
+		}
+		require.Equal(t, testUnixExpiry, state.GetUnixExpiry([]byte("key")))
+		version, err := FindSnapshotVersion(takeSnapshot(state)[0])
+		require.NoError(t, err)
+		require.Equal(t, UnixExpiryVersion, version)
+	}
+}
