@@ -26,7 +26,10 @@ func (f *gatewayFlags) shareUsers(ctx context.Context, options *gateway.Options)
 		if !cache.Exists() {
 			f.refuseInstalledUsers(ctx, cache, options.Security)
 		}
+		cache.EnforceMinimumUsersRevision(ctx, options.Security)
 		cache.ShareUsers(ctx, options.Security, options.Logger)
+		lease := adminclient.UsersLease{LoadClient: f.loadAdminClient, MachineName: f.machineName, Store: options.Security, Duration: adminclient.UsersConfirmationTimeout}
+		go lease.RenewUntilDone(ctx)
 	default:
 		var table atomic.Pointer[routing.Table]
 		options.OnTable = table.Store
@@ -35,6 +38,19 @@ func (f *gatewayFlags) shareUsers(ctx context.Context, options *gateway.Options)
 		}
 		(&adminclient.UsersFollower{DiscoverClient: discoverClient, Store: options.Security, Logger: options.Logger}).StartPolling(ctx)
 	}
+}
+
+// loadAdminClient returns a client with the certificate and the stored document of the gateway's machine.
+func (f *gatewayFlags) loadAdminClient() (*adminclient.Client, error) {
+	base, err := topology.LoadCluster(f.clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	document, err := configuration.GetInheritedCache().LoadDocument()
+	if err != nil {
+		return nil, err
+	}
+	return adminclient.NewMachineClient(base, f.machineName).WithDocument(document)
 }
 
 // refuseInstalledUsers leaves the users of store unconfirmed until cache has a document, or the cluster is known to have none.

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -63,14 +64,14 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 			return err
 		}
 		secretFile := directory.GetSecretFile(arguments[0])
-		var outdatedMachines []string
+		var outdatedMachines, unreachableMachines []string
 		var isUnconfirmed bool
 		if client != nil {
 			err = keepSecretOnFailure(secretFile, func() (err error) {
 				outdatedMachines, err = editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
 				return err
 			})
-			outdatedMachines = client.SelectAuthenticatingMachines(command.Context(), outdatedMachines)
+			outdatedMachines, unreachableMachines = client.SelectAuthenticatingMachines(command.Context(), outdatedMachines)
 		} else {
 			isUnconfirmed, err = editUsersFile(command, cluster, edit(directory, arguments[0], role))
 		}
@@ -84,6 +85,12 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 		case len(outdatedMachines) > 0:
 			return fmt.Errorf("the change is stored, but user %q may keep its previous access on the unconfirmed machines (%s): make sure that they are stopped, or reconnect them",
 				arguments[0], strings.Join(outdatedMachines, ", "))
+		case len(unreachableMachines) > 0:
+			fmt.Fprintf(command.OutOrStdout(), "waiting %v until the gateways of the unreachable machines without nodes (%s) admit no user\n",
+				adminclient.UsersLeaseExpiryDelay, strings.Join(unreachableMachines, ", "))
+			if !clock.SleepUntilDone(command.Context(), adminclient.UsersLeaseExpiryDelay) {
+				return context.Cause(command.Context())
+			}
 		}
 		return err
 	})
@@ -157,6 +164,13 @@ func newUserListCommand() *cobra.Command {
 		for _, user := range users.ListUsers() {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", user.Name, user.Role, len(user.SecretHashes), formatRules(user.Rules))
 		}
-		return table.Flush()
+		if err := table.Flush(); err != nil || client == nil || users.IsShared() {
+			return err
+		}
+		if names := client.ListMachinesWithOtherUsers(command.Context(), users); len(names) > 0 {
+			return fmt.Errorf("these are the users of this host's file, and the machines (%s) enforce another users.toml: "+
+				"make the files equal, or run a user command with the current one, which stores it in the cluster", strings.Join(names, ", "))
+		}
+		return nil
 	})
 }

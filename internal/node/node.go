@@ -51,8 +51,8 @@ type Options struct {
 	Document *configuration.Document
 	// HasDocumentCache is true if the node's supervisor stores documents.
 	HasDocumentCache bool
-	// AreUsersUnconfirmed, unless nil, is polled until it returns false. Until then, a node without a document admits no user on its client port.
-	AreUsersUnconfirmed func() bool
+	// DocumentCache, unless empty, is that of the supervisor. The files beside it say whether the client port may admit users.
+	DocumentCache configuration.CacheFile
 	// HistoryFile, unless empty, keeps the machineRecord across reboots. It must be outside DataDirectory.
 	HistoryFile string
 	// IdentityFile, unless empty, is that of the machine. The caller has called its AcquireUse.

@@ -20,15 +20,16 @@ func (n *node) openSecurity() (err error) {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	if document, isUnconfirmed := n.options.Document, n.options.AreUsersUnconfirmed; document != nil {
+	if document, cache := n.options.Document, n.options.DocumentCache; document != nil {
+		cache.EnforceMinimumUsersRevision(ctx, n.security)
 		n.security.SetSharedUsers(document.Users)
 		n.security.ReloadFiles(n.logger)
-	} else if isUnconfirmed != nil && isUnconfirmed() {
+	} else if cache.HasUnconfirmedMark() {
 		n.security.ConfirmUsersUntil(time.Time{})
 		n.security.ReloadFiles(n.logger)
 		go func() {
 			for clock.SleepUntilDone(ctx, configuration.UsersPollInterval) {
-				if !isUnconfirmed() {
+				if !cache.HasUnconfirmedMark() {
 					n.security.ConfirmUsers()
 					return
 				}

@@ -49,3 +49,17 @@ func TestKnownIssueLongerHistoryOfAForkedGroupReadmitsARemovedUserUntilRecover(t
 	c.startMachines("m3", "m1")
 	c.waitForReply("PONG", address, "former", "PING")
 }
+
+func TestKnownIssueReplacedMachineThatStartsAloneAdmitsARemovedUser(t *testing.T) {
+	c, _ := startClusterWithUsers(t, "former")
+	address := c.getGatewayAddress("m3")
+	c.requireSuccess("certs", "m4=127.0.0.1")
+	c.copyFile("operator/security/machine-m4.pem", "first/security/machine-m4.pem")
+	c.killMachines("m3")
+	c.startMachines("m4")
+	c.requireSuccess("member", "move", "--from=m3", "m4=127.0.0.1")
+	c.requireSuccess("user", "remove", "former")
+	c.killMachines("m1", "m2", "m4")
+	c.startMachines("m3")
+	c.waitForReply("PONG", address, "former", "PING")
+}

@@ -1,13 +1,9 @@
 package configuration
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
 func TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument(t *testing.T) {
@@ -18,14 +14,7 @@ func TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument(t *testing.T) {
 	c.removePath("", "m3")
 
 	c.startMachines("m3")
-	var reply string
-	testcluster.WaitUntil(t, func() error { // The new gateway starts once the killed one has exited.
-		if reply = c.sendCommand(address, "removed", "PING"); strings.Contains(reply, "connection re") {
-			return errors.New(reply)
-		}
-		return nil
-	})
-	require.Contains(t, reply, "CLUSTERDOWN")
+	require.Contains(t, c.waitForFirstReply(address, "removed"), "CLUSTERDOWN")
 	c.startMachines("m1")
 	c.waitForReply("WRONGPASS", address, "removed", "PING")
 	c.waitForReply("PONG", address, "admin", "PING")

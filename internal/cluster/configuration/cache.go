@@ -98,7 +98,8 @@ func (f CacheFile) Exists() bool {
 	return err == nil
 }
 
-// ShareUsers gives store the users of the file now, and those of each later version until ctx is done. Call it before store.WatchFiles.
+// ShareUsers gives store the users of the file now, and those of each later version until ctx is done. The first version confirms them.
+// Call it before store.WatchFiles.
 func (f CacheFile) ShareUsers(ctx context.Context, store *security.Store, logger *slog.Logger) {
 	var loaded fs.FileInfo
 	loadUsers := func() {
@@ -107,9 +108,10 @@ func (f CacheFile) ShareUsers(ctx context.Context, store *security.Store, logger
 			return
 		}
 		if document, _ := f.LoadDocument(); document != nil { // The supervisor reports a damaged file.
+			if store.SetSharedUsers(document.Users); loaded == nil {
+				store.ConfirmUsers()
+			}
 			loaded = info
-			store.SetSharedUsers(document.Users)
-			store.ConfirmUsers()
 		}
 	}
 	loadUsers()

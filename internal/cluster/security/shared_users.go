@@ -23,6 +23,17 @@ func (s *Store) ConfirmUsers() {
 	}
 }
 
+// SetMinimumUsersRevision makes WatchFiles set Status.AreUsersUnconfirmed while the users have a lower revision. It is safe on any goroutine.
+func (s *Store) SetMinimumUsersRevision(revision uint64) {
+	if s.minimumRevision.Swap(revision) != revision {
+		s.requestReload()
+	}
+}
+
+func (s *Store) isBelowMinimum(users *Users) bool {
+	return users.GetRevision() < s.minimumRevision.Load()
+}
+
 func (s *Store) areUsersUnconfirmed() bool {
 	deadline := s.usersDeadline.Load()
 	return deadline != nil && time.Now().After(*deadline)

@@ -38,6 +38,8 @@ type Store struct {
 	loadedUsers    string
 	usersDeadline  atomic.Pointer[time.Time]
 	reloadRequests chan struct{}
+	// minimumRevision is that of SetMinimumUsersRevision.
+	minimumRevision atomic.Uint64
 }
 
 // fileVersion changes with a file's content or permissions. It is zero for a missing file.
@@ -89,7 +91,7 @@ func (s *Store) loadState(previous *State) error {
 	}
 	state.Users = new(*users) // A connection detects each new State by this pointer.
 	state.Status = newStatus(state.Certificates, state.Users)
-	state.Status.AreUsersUnconfirmed = areUsersUnconfirmed
+	state.Status.AreUsersUnconfirmed = areUsersUnconfirmed || s.isBelowMinimum(users)
 	if err != nil {
 		state.Status.ReloadError = err.Error()
 	}
@@ -101,7 +103,7 @@ func (s *Store) loadState(previous *State) error {
 // Only one goroutine may call it.
 func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	previous, versions := s.GetState(), s.readVersions()
-	hasEqualUsers := s.loadedUsers == *s.sharedUsers.Load() && previous.Status.AreUsersUnconfirmed == s.areUsersUnconfirmed()
+	hasEqualUsers := s.loadedUsers == *s.sharedUsers.Load() && previous.Status.AreUsersUnconfirmed == (s.areUsersUnconfirmed() || s.isBelowMinimum(previous.Users))
 	if versions == s.versions && hasEqualUsers && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
 		return false
 	}

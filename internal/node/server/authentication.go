@@ -88,7 +88,7 @@ func (s *Server) verifyLogins() {
 		s.admission.unverified = slices.Delete(s.admission.unverified, last, last+1)
 		c.cancelWritesOfFormerLogin()
 		if c.isEnding {
-			c.cancelHeldWrites(c.findRole(c.login))
+			c.cancelHeldWrites(c.selectConfirmedRole(c.findRole(c.login)))
 		} else if !c.refreshRole() && c.isEnding {
 			c.ScheduleAdvance()
 		}
@@ -151,7 +151,7 @@ func (c *connection) refreshRole() bool {
 		return c.authenticateGateway()
 	}
 	role := c.findRole(c.login)
-	c.cancelHeldWrites(role)
+	c.cancelHeldWrites(c.selectConfirmedRole(role))
 	c.applyRole(role)
 	if c.isEnding = role == roleConnect; c.streamRead != nil && !c.mayReadFeed() {
 		c.closeAfterReplies()
@@ -159,12 +159,17 @@ func (c *connection) refreshRole() bool {
 	return !c.isEnding
 }
 
-// applyRole gives the connection the permissions of its login, or none while the users are unconfirmed. A gateway checks its own users.
+// applyRole gives the connection the permissions of its login.
 func (c *connection) applyRole(role role) {
-	c.users, c.role, c.rules = c.server.users, role, c.server.users.GetRules(c.login.user)
+	c.users, c.role, c.rules = c.server.users, c.selectConfirmedRole(role), c.server.users.GetRules(c.login.user)
+}
+
+// selectConfirmedRole returns role, or roleConnect while the users are unconfirmed. A gateway checks its own users.
+func (c *connection) selectConfirmedRole(role role) role {
 	if isGatewayOnNode := c.node != nil && c.login == gatewayLogin; c.server.areUsersUnconfirmed() && !isGatewayOnNode {
-		c.role = roleConnect
+		return roleConnect
 	}
+	return role
 }
 
 func (s *Server) areUsersUnconfirmed() bool {

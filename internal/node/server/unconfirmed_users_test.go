@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,27 @@ func TestNodeServesAGatewayWhileItsUsersAreUnconfirmed(t *testing.T) {
 	reply, err := connection.Execute(t.Context(), "SET", "b", "0")
 	require.NoError(t, err)
 	require.Equal(t, "OK", string(reply.Bytes))
+}
+
+func TestWaitingWriteFailsOnceTheUsersAreUnconfirmed(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startHarness(t)
+	request, endWait := h.makeNextWriteWait("admission")
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	replies := make(chan string, 1)
+	go func() {
+		connection := respconn.Conn{Address: h.address, Dial: respconn.NewSecureDialer(respconn.DialTCP, directory.GetOperatorSource())}
+		defer connection.Close()
+		reply, _ := connection.Execute(t.Context(), request...) // After an error, reply is empty.
+		replies <- string(reply.Bytes)
+	}()
+	h.waitUntil("a waiting write", func() bool {
+		return slices.ContainsFunc(h.server.polled, func(c *connection) bool { return c.login.user == "admin" && !c.session.IsEmpty() })
+	})
+	store.ConfirmUsersUntil(time.Time{})
+	store.ReloadFiles(slog.New(slog.DiscardHandler))
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	h.waitUntil("the users", func() bool { return h.server.GetUsersDigest() != "" })
+	endWait()
+	require.Contains(t, <-replies, "TRYAGAIN the request was not executed")
 }

@@ -117,6 +117,19 @@ func (c *Client) FindUsersInEffect(ctx context.Context) (*security.Users, error)
 	return stored, nil
 }
 
+// ListMachinesWithOtherUsers returns the machines with a responding node that does not enforce users.
+func (c *Client) ListMachinesWithOtherUsers(ctx context.Context, users *security.Users) (names []string) {
+	digest := users.ComputeDigest()
+	for _, shard := range c.GetClusterStatus(ctx).Shards {
+		for _, member := range shard.Members {
+			if member.Status != nil && member.Status.Security != nil && member.Status.Security.Users != digest {
+				names = append(names, member.Machine)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
 func (c *Client) waitForNodeUsers(ctx context.Context, confirmation usersConfirmation) (outdatedMachines []string) {
 	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
 	silent, _ := c.OfferDocument(ctx, nodes, c.document)
@@ -180,20 +193,27 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, conf
 }
 
 // SelectAuthenticatingMachines omits those of names that have no nodes and do not respond. The document keeps a machine after its retirement.
-func (c *Client) SelectAuthenticatingMachines(ctx context.Context, names []string) []string {
-	selected := make([]string, len(names))
+// unreachable holds the omitted ones that have not refused a connection. Their gateways may run until their UsersLease expires.
+func (c *Client) SelectAuthenticatingMachines(ctx context.Context, names []string) (selected, unreachable []string) {
+	dialErrors := make([]error, len(names))
 	_ = runConcurrently(len(names), func(index int) error { // It returns no error.
-		if selected[index] = names[index]; len(c.cluster.GetMachineNodes(names[index])) == 0 {
+		if len(c.cluster.GetMachineNodes(names[index])) == 0 {
 			ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
 			address, _ := c.cluster.FindGatewayAddress(names[index])
-			if socket, err := respconn.DialTCP(ctx, address); err == nil {
+			socket, err := respconn.DialTCP(ctx, address)
+			if dialErrors[index] = err; err == nil {
 				socket.Close()
-			} else {
-				selected[index] = ""
 			}
 		}
 		return nil
 	})
-	return slices.DeleteFunc(selected, func(name string) bool { return name == "" })
+	for index, name := range names {
+		if _, hasGateway := c.cluster.FindGatewayAddress(name); dialErrors[index] == nil {
+			selected = append(selected, name)
+		} else if hasGateway && !errors.Is(dialErrors[index], syscall.ECONNREFUSED) {
+			unreachable = append(unreachable, name)
+		}
+	}
+	return selected, unreachable
 }

@@ -1,8 +1,10 @@
 package adminclient
 
 import (
+	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +31,15 @@ func TestRetiredMachineAuthenticatesOnlyWhileItsGatewayListens(t *testing.T) {
 	cluster = cluster.AppendMachines(topology.NewLocalMachines(4))
 	cluster.GatewayPort = listener.Addr().(*net.TCPAddr).Port - 3
 	names := []string{"m1", "m4"}
-	require.Equal(t, names, NewClient(cluster).SelectAuthenticatingMachines(t.Context(), names))
+	requireMachines := func(ctx context.Context, expectedSelected, expectedUnreachable []string) {
+		selected, unreachable := NewClient(cluster).SelectAuthenticatingMachines(ctx, names)
+		require.Equal(t, expectedSelected, selected)
+		require.Equal(t, expectedUnreachable, unreachable)
+	}
+	requireMachines(t.Context(), names, nil)
+	expired, cancel := context.WithDeadline(t.Context(), time.Time{})
+	defer cancel()
+	requireMachines(expired, names[:1], names[1:]) // A timeout does not prove that the gateway has stopped.
 	require.NoError(t, listener.Close())
-	require.Equal(t, names[:1], NewClient(cluster).SelectAuthenticatingMachines(t.Context(), names))
+	requireMachines(t.Context(), names[:1], nil)
 }

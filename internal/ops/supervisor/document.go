@@ -173,6 +173,7 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	previous := s.cluster.Load()
 	cluster, err := document.ApplyToCluster(previous)
 	if err == nil {
+		s.recordUsersRevision(document)
 		err = s.Directory.GetDocumentCache().SaveDocument(document)
 	}
 	if err == nil && (!hasEqualLayouts(document, s.document.Load()) || len(cluster.Machines) != len(previous.Machines)) {

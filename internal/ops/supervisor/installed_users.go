@@ -9,13 +9,26 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// markUsersUnconfirmed precedes the start of the nodes. The users.toml of a machine that has lost its data directory
-// can contain users that a command has removed since, and a node can catch up before the machine has the document.
-func (s *supervisor) markUsersUnconfirmed() error {
-	if !s.client.GetCluster().IsSecured() || s.document.Load() != nil || s.Directory.hasNodeFiles() {
+// markUsersUnconfirmed precedes the start of the nodes. The users.toml of a machine that has lost its data directory, and the document
+// of a restored one, can contain users that a command has removed since. A node can catch up before the machine has the current document.
+func (s *supervisor) markUsersUnconfirmed(ctx context.Context) error {
+	if !s.client.GetCluster().IsSecured() {
 		return nil
 	}
-	return s.Directory.GetDocumentCache().CreateUnconfirmedMark()
+	cache, document, mayBeRestored := s.Directory.GetDocumentCache(), s.document.Load(), s.mayBeRestored()
+	var minimumRevision uint64
+	if document != nil && mayBeRestored {
+		minimumRevision = s.fetchMinimumUsersRevision(ctx, s.client.GetCluster())
+	} else if document == nil && (mayBeRestored || !s.Directory.hasNodeFiles()) {
+		if err := cache.CreateUnconfirmedMark(); err != nil {
+			return err
+		}
+	}
+	s.recordUsersRevision(document)
+	if minimumRevision == cache.LoadMinimumUsersRevision() {
+		return nil
+	}
+	return cache.SaveMinimumUsersRevision(minimumRevision)
 }
 
 // confirmUsers removes the mark of markUsersUnconfirmed once the cluster is known to have no document.

@@ -118,7 +118,7 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 			return err
 		}
 	}
-	if err := s.markUsersUnconfirmed(); err != nil {
+	if err := s.markUsersUnconfirmed(ctx); err != nil {
 		return err
 	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
@@ -167,6 +167,7 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return nil
 	})
 	group.Go(func() error {
+		s.resolveMinimumUsersRevision(groupContext) // At most one of the two has to wait.
 		s.confirmUsers(groupContext)
 		return nil
 	})

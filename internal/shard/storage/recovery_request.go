@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -23,6 +24,9 @@ func MarkRestored(fileSystem vfs.FS, path string) error {
 	}
 	return nil
 }
+
+// GetRestoreMarkerPath returns the file that exists from MarkRestored of the directory at path until its next Open.
+func GetRestoreMarkerPath(path string) string { return filepath.Join(path, restoreMarkerName) }
 
 func createRestoreMarker(directory vfs.Directory) error {
 	names, err := directory.List()

@@ -1,0 +1,15 @@
+# A restored volume readmitted a removed user
+
+**Found by** a model tester of the core. A machine had confirmed a removal, got an earlier snapshot of its volume, and started while the others were paused. Its gateway held a write of that user, and executed it when they returned. 0.4.0 does so too.
+
+**Cause.** `mark-restored` and `--recover` concerned only the logs. The stored document counted as confirmed.
+
+**Fix.** The supervisor records the revision of the users in the identity directory before it stores a document. If it starts with a lower one, a marked node directory or `--recover`, it stores a minimum revision beside the document, below which its nodes and gateway admit nobody.
+That minimum is unknown until machines with intact data and a shard's majority have stated their documents. No shard can serve without such a majority, so the rule needs no configuration group and stops no payment that could otherwise succeed, while the admin ports work.
+If every volume was restored, `recover` ends the wait, because it uses the admin ports.
+
+**Test.** `TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision`, for each kind of evidence, with a second start and without the group.
+
+**Cost.** One small write for each change of users. Such a start takes up to 2 s longer while a machine is silent.
+
+**Limits.** As on a [wiped machine](wiped-machine-readmits-removed-user.md), the admin and monitor ports use the stored users. An unmarked snapshot that includes the identity directory leaves no evidence.

@@ -1,0 +1,139 @@
+package configuration
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security/securitytest"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+)
+
+// waitForFirstReply returns the reply to a PING of user, once address accepts connections.
+func (c *cluster) waitForFirstReply(address, user string) (reply string) {
+	testcluster.WaitUntil(c.t, func() error { // The new gateway starts once the killed one has exited.
+		if reply = c.sendCommand(address, user, "PING"); strings.Contains(reply, "connection re") {
+			return errors.New(reply)
+		}
+		return nil
+	})
+	return reply
+}
+
+func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testing.T) {
+	for _, evidence := range []string{"mark-restored", "--recover", "identity directory"} {
+		t.Run(evidence, func(t *testing.T) {
+			c, seeds := startClusterWithUsers(t, "removed")
+			addresses, groupNodes := []string{seeds[0], c.getGatewayAddress("m3")}, c.getClient().GetDocument().Group.Nodes
+			require.NoError(t, c.supervisors["m3"].Stop())
+			require.NoError(t, os.CopyFS(c.getPath("snapshot"), os.DirFS(c.getPath("m3"))))
+			c.startMachines("m3")
+			c.requireSuccess("user", "remove", "removed")
+			c.killMachines(firstMachines...)
+			c.removePath("", "m3")
+			require.NoError(t, os.Rename(c.getPath("snapshot"), c.getPath("m3")))
+
+			arguments := []string{"machine", "--config", c.getPath("first/cluster.toml"), "--name=m3", "--data-dir", c.getPath("m3")}
+			switch evidence {
+			case "mark-restored":
+				testcluster.RequireSuccess(t, "mark-restored", "--data-dir", c.getPath("m3"))
+				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory)
+			case "--recover":
+				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory, "--recover=first")
+			}
+			for range 2 { // The second start finds no marker and no flag.
+				c.killMachines("m3")
+				c.supervisors["m3"] = testcluster.StartCommand(t, arguments...)
+				require.NoError(t, c.supervisors["m3"].WaitUntilReady(testcluster.NewContext(t)))
+				for _, address := range addresses {
+					require.Contains(t, c.waitForFirstReply(address, "removed"), "CLUSTERDOWN")
+				}
+				arguments = arguments[:min(len(arguments), 7)]
+			}
+
+			for _, node := range groupNodes { // The confirmation needs no configuration group.
+				if node.Machine != "m3" {
+					require.NoError(t, supervisor.Directory(c.getPath(node.Machine)).HoldNode(node.ID))
+				}
+			}
+			c.startMachines("m1", "m2")
+			for _, address := range addresses {
+				testcluster.WaitUntil(t, func() error {
+					reply := c.sendCommand(address, "removed", "PING")
+					if require.NotEqual(t, "PONG", reply); !strings.Contains(reply, "WRONGPASS") {
+						return errors.New(reply)
+					}
+					return nil
+				})
+			}
+			c.waitForReply("OK", addresses[1], "admin", "SET", "card", "1")
+		})
+	}
+}
+
+func TestGatewayOfAMachineThatMayHaveLostItsNodesNeedsAMajority(t *testing.T) {
+	c, _ := startClusterWithUsers(t)
+	client := c.getClient()
+	// The nodes of m1 will have no leader, m2 will be unable to ask its nodes, those of m3 will be stopped, and m4 has none.
+	stores := map[string]*security.Store{}
+	for _, name := range []string{"m1", "m2", "m3", "m4"} {
+		stores[name] = securitytest.OpenStore(t, securitytest.CreateDirectory(t, "blue", "m1"), "blue", "m1")
+		stores[name].SetSharedUsers(client.GetDocument().Users)
+		stores[name].ConfirmUsersUntil(time.Time{})
+	}
+	waitForState := func(name string, isUnconfirmed bool) {
+		testcluster.WaitUntil(t, func() error {
+			if stores[name].ReloadFiles(slog.New(slog.DiscardHandler)); stores[name].GetState().Status.AreUsersUnconfirmed != isUnconfirmed {
+				return fmt.Errorf("machine %s: expected AreUsersUnconfirmed %t", name, isUnconfirmed)
+			}
+			return nil
+		})
+	}
+	c.stopGroup()
+	c.killMachines("m2", "m3")
+	for name, store := range stores {
+		waitForState(name, true)
+		loadClient := func() (*adminclient.Client, error) { return client, nil }
+		if name == "m2" {
+			loadClient = func() (*adminclient.Client, error) {
+				return adminclient.NewMachineClient(client.GetCluster(), "without-certificate").WithDocument(client.GetDocument())
+			}
+		} else {
+			store.ConfirmUsers()
+		}
+		go adminclient.UsersLease{LoadClient: loadClient, MachineName: name, Store: store, Duration: 3 * time.Second}.RenewUntilDone(t.Context())
+	}
+	waitForState("m1", true)
+	waitForState("m2", false)
+	waitForState("m3", true)
+	waitForState("m4", true)
+	c.startMachines("m2")
+	for name := range stores {
+		waitForState(name, false)
+	}
+}
+
+func TestUserListFailsWhileMachinesEnforceAnotherFile(t *testing.T) {
+	c := startMachines(t, "--tls")
+	c.requireSuccess("user", "add", "former", "read-write")
+	c.copyFile("operator/security/users.toml", "first/security/users.toml")
+	c.copyFile("operator/security/former.secret", "former.secret")
+	c.requireSuccess("user", "remove", "former")
+	c.copyFile("former.secret", "operator/security/former.secret")
+	c.requireSuccess("init")
+	c.waitForOutput(`the machines \(m1, m2, m3\) enforce another users.toml`, "user", "list")
+	c.requireFailure("user", "list")
+	c.requireSuccess("user", "add", "later", "read-only")
+	require.NotContains(t, c.requireSuccess("user", "list"), "former")
+	require.Contains(t, c.sendCommand(c.getGatewayAddress("m1"), "former", "PING"), "WRONGPASS")
+}
