@@ -6,5 +6,5 @@ The gateway's connections to the nodes kept the secret or chain of their handsha
 
 Both now poll their credentials every second. At a change, new requests take new connections, and the old ones close after their last reply. A program's own `GetCredentials` is polled only if it sets `IsPolled`, because it may be costly.
 
-Tests: `TestWatchSourceReportsEachNewLoginUntilAResultIsNotPolled`, `TestRetiredConnectionsAnswerTheirWritesAndTakeNoMore`, `TestClientReconnectsWithANewPolledSecret`.
+Tests: `TestWatchSourceReportsEachNewLoginUntilAResultIsNotPolled`, `TestRetiredConnectionsAnswerTheirWritesAndTakeNoMore`, `TestClientReconnectsWithANewPolledSecret`, `TestGatewayClosesTheConnectionsOfItsPreviousSecret`.
 Cost: Two small files are read every second. A secret that is revoked within a second of its replacement still closes the connections.

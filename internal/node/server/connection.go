@@ -80,6 +80,9 @@ type connection struct {
 	isResumed bool
 
 	keptInputSize, trackedSize int
+	// adoptedInputSize is the part of keptInputSize that a predecessor has passed. It is no buffer memory, because with TLS
+	// it can be the whole content of the socket, which the kernel held before.
+	adoptedInputSize int
 	// awaitsInputSpace and hasInputSpace describe the reservation for a large incomplete request.
 	awaitsInputSpace, hasInputSpace bool
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
@@ -117,6 +120,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 		consumed = len(input)
 	}
 	c.keptInputSize, c.wasIdle = len(input)-consumed, false
+	c.adoptedInputSize = max(c.adoptedInputSize-consumed, 0)
 	if c.node != nil {
 		c.node.FinishInput(len(input), c.keptInputSize, c.isPaused)
 	}

@@ -119,7 +119,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
 		c.wasMultiAlone, c.mayNameLostScript, c.libraryEvidence = state.wasMultiAlone, !state.areScriptsPassed, state.libraryEvidence
-		c.splitsPipelines = state.splitsPipelines
+		c.splitsPipelines, c.adoptedInputSize = state.splitsPipelines, len(state.keptInput)
 		c.adoptRelay(state.relay)
 		c.importSession(state.session)
 		c.ScheduleAdvance() // This server may have a successor already.

@@ -63,7 +63,7 @@ func (c *connection) logEviction(cause string) {
 // trackMemory updates the connection's share of Counters.BufferBytes. The share can shrink without
 // notice, so a connection that has one is queued for refreshTrackedMemory.
 func (c *connection) trackMemory() {
-	size := c.keptInputSize + c.transaction.getMemorySize() + c.streamRead.getSize() + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUntransmitted()
+	size := max(c.keptInputSize-c.adoptedInputSize, 0) + c.transaction.getMemorySize() + c.streamRead.getSize() + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUntransmitted()
 	if size -= untrackedBufferSize; size < 0 || c.isEvicted {
 		size = 0
 	}
