@@ -1,7 +1,11 @@
-# A leader spins while log time stands just before an expiry
+# A leader spun while log time stood just before an expiry
 
 **Found by** the simulator, in seed 2000000061121, which exceeded its limit of steps. The clocks of both followers were frozen, and the leader ran an iteration every microsecond. It was not run on real processes.
 
-**Cause.** The leader's next deadline was always 1 ns away. By reading, that is `computeTickTime` (`replica/tick.go`): it sleeps for the log time that remains until the next expiry, and log time advances only as far as a majority of the clocks confirms.
+**Cause.** `computeTickTime` slept for the log time that remained until the next expiry, which was 1 ns. Log time advances only as far as a majority of the clocks confirms.
 
-**Open.** A positive remainder needs a minimum, as in `expireDueHolds`. That was not tried. `TestKnownIssueStalledLogTimeSpinsTheLeader` shows it.
+**Fix.** A positive remainder is at least 1 ms. The only other deadline in log time, that of holds, had a minimum already.
+
+**Tests.** `TestLeaderSleepsWhileAnExpiryIsImminent`, `TestStalledLogTimeDoesNotSpinTheLeader`.
+
+**Cost.** The entry that expires a key can be 1 ms later.

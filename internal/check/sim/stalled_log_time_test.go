@@ -6,13 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// This is an expected failure (journal/bugs/stalled-log-time-spins-leader.md).
-func TestKnownIssueStalledLogTimeSpinsTheLeader(t *testing.T) {
+// In this seed the followers' clocks freeze just before an expiry. A leader that spins exceeds the limit of steps.
+func TestStalledLogTimeDoesNotSpinTheLeader(t *testing.T) {
 	t.Parallel()
-	const seed = 2000000061121
-	violation := Run(seed, Options{}).Violation
-	if violation == nil {
-		t.Skipf("seed %d no longer reaches the trigger", seed)
-	}
-	require.Contains(t, violation.Detail, "the run exceeds")
+	require.Nil(t, Run(2000000061121, Options{}).Violation)
 }

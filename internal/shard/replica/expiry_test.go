@@ -59,3 +59,13 @@ func TestPacedSnapshotDoesNotRetainDeletedValues(t *testing.T) {
 	n.runFor(time.Second)
 	require.Greater(t, task.writtenSize, int64(testStateSize-2*defaultSnapshotChunkSize))
 }
+
+func TestLeaderSleepsWhileAnExpiryIsImminent(t *testing.T) {
+	n := startTestNodes(t, 1)[0]
+	n.runFor(time.Minute)
+	n.writeDebits(1, time.Hour)
+	now := n.Now()
+	logTime := n.core.GetLogTime(now)
+	require.Equal(t, now.Raw, n.computeTickTime(now, logTime, maxTickInterval))
+	require.Equal(t, time.Millisecond, n.computeTickTime(now, logTime+1, maxTickInterval).Sub(now.Raw))
+}

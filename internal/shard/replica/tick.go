@@ -14,6 +14,8 @@ const (
 	minTickInterval  = 10 * time.Millisecond
 	maxTickInterval  = time.Second
 	idleTickInterval = time.Minute
+	// minExpiryWait bounds the rate of wakeups while log time stands still just before an expiry.
+	minExpiryWait = time.Millisecond
 )
 
 // proposeTick appends an empty entry if log time has to advance, and returns when it next has to.
@@ -47,5 +49,8 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 // computeTickTime returns when log time reaches expiry, limited to between minTickInterval and maxInterval after the last entry.
 func (r *Replica) computeTickTime(now clock.Reading, expiry raft.LogTime, maxInterval time.Duration) clock.Instant {
 	remaining := min(time.Duration(expiry-r.core.GetLogTime(now)), maxInterval)
+	if remaining > 0 {
+		remaining = max(remaining, minExpiryWait)
+	}
 	return min(max(now.Raw.Add(remaining), r.writes.lastTime.Add(minTickInterval)), r.writes.lastTime.Add(maxInterval))
 }
