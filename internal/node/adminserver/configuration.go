@@ -69,7 +69,10 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 		case users.GetRevision() > knownRevision:
 			newerUsers = users.Format()
 		}
-		h.polls.recordUsersRevision(knownRevision, time.Now())
+		// A stated revision can make recover refuse, which the user of an application must not be able to do.
+		if h.guard.IsFromMachine(request) || h.guard.HasRole(request, security.RoleGateway) {
+			h.polls.recordUsersRevision(knownRevision, time.Now())
+		}
 	}
 	HandleQuery(func(ctx context.Context) (adminapi.ConfigurationResponse, error) {
 		response, err := h.Configuration.GetConfiguration(ctx, query)
