@@ -29,7 +29,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 const (
@@ -96,7 +95,7 @@ type Client struct {
 	debitRetryTimeout time.Duration
 
 	options Options
-	clock   *clock.SuspendClock
+	clock   *leaseClock
 	tracker *discovery.Tracker
 	layout  atomic.Pointer[layout]
 	// dialShard opens the connections that carry requests.
@@ -115,6 +114,10 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 }
 
 func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolver) (*Client, error) {
+	return dialWithClock(ctx, options, resolver, newSystemClock())
+}
+
+func dialWithClock(ctx context.Context, options Options, resolver *net.Resolver, clock *leaseClock) (*Client, error) {
 	dialShard := options.DialConnection
 	if dialShard == nil {
 		dialer := &hostDialer{resolver: resolver}
@@ -123,7 +126,7 @@ func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolv
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, clock: clock.NewSuspendClock(clock.System{}.ReadBoot)}
+	c := &Client{options: options, clock: clock}
 	c.dialShard = options.wrapDialer(dialShard)
 	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
 		Addresses: options.Addresses, ClusterID: options.ClusterID, Incarnation: options.Incarnation,

@@ -36,6 +36,7 @@ func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &connection{shard: s, route: route, closeSocket: cancel}
 	c.canWrite.L = &s.mutex
+	checkClock := s.client.clock.newStopCheck()
 	s.client.goroutines.Go(func() {
 		socket, err := c.dialVerified(ctx)
 		if ctx.Err() == nil {
@@ -45,7 +46,7 @@ func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*
 			context.AfterFunc(ctx, func() { socket.Close() })
 			s.runLocked(route.HandleOpen)
 			s.client.goroutines.Go(func() { c.writeRequests(socket) })
-			err = c.readReplies(socket)
+			err = c.readReplies(socket, checkClock)
 		}
 		s.runLocked(func() { route.HandleClose(err) })
 	})
@@ -120,11 +121,12 @@ func (c *connection) waitForBatch(emptyBuffer []byte) (batch []byte) {
 	return nil
 }
 
-func (c *connection) readReplies(socket net.Conn) error {
+func (c *connection) readReplies(socket net.Conn, checkClock func()) error {
 	var reader respconn.Reader
 	var completions []completion
 	for {
 		replies, err := reader.ReadReplies(socket)
+		checkClock()
 		c.shard.mutex.Lock()
 		completions = c.matchReplies(replies, completions[:0])
 		if err == nil {

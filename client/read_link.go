@@ -25,6 +25,8 @@ type linkSet struct {
 type readLink struct {
 	client *Client
 	cancel context.CancelFunc
+	// checkClock is the result of leaseClock.newStopCheck.
+	checkClock func()
 
 	mutex      sync.Mutex // guards the following fields
 	canWrite   sync.Cond
@@ -66,7 +68,7 @@ func (s *shard) OpenChannel(route routing.LinkChannel[*request]) routing.Channel
 	l := set.links[address]
 	if l == nil {
 		ctx, cancel := context.WithCancel(s.client.ctx)
-		l = &readLink{client: s.client, cancel: cancel, channels: map[uint32]*linkChannel{}}
+		l = &readLink{client: s.client, cancel: cancel, checkClock: s.client.clock.newStopCheck(), channels: map[uint32]*linkChannel{}}
 		l.canWrite.L, set.links[address] = &l.mutex, l
 		s.client.goroutines.Go(func() { l.runLink(ctx, address) })
 	}
@@ -135,7 +137,8 @@ func (l *readLink) readFrames(socket net.Conn) {
 	for input := make([]byte, 0, maxBatchSize); ; {
 		input = slices.Grow(input, maxBatchSize/2)
 		readSize, err := socket.Read(input[len(input):cap(input)])
-		rest, arrivalTime := input[:len(input)+readSize], l.client.clock.ReadElapsed()
+		l.checkClock()
+		rest, arrivalTime := input[:len(input)+readSize], l.client.clock.readElapsed()
 		for size := 1; size > 0 && err == nil; rest = rest[size:] {
 			if size, err = readlink.ParseReply(rest, &frame); size > 0 {
 				l.handleFrame(&frame, arrivalTime)

@@ -152,7 +152,7 @@ func (c *Client) Submit(handler Handler, arguments ...[]byte) error {
 
 // startRequest submits a new request to target, or if that is nil to the shard of slotNumber.
 func (c *Client) startRequest(r *request, target *shard, slotNumber int) (err error) {
-	routed := routedRequest{Payload: r, StartTime: c.clock.ReadElapsed(), Timeout: r.timeout, Class: r.class, Slot: uint16(slotNumber)}
+	routed := routedRequest{Payload: r, StartTime: c.clock.readElapsed(), Timeout: r.timeout, Class: r.class, Slot: uint16(slotNumber)}
 	if target != nil {
 		err = target.submitRequest(routed)
 	} else {

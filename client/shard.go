@@ -41,7 +41,9 @@ func newShard(client *Client, description routing.Shard) *shard {
 	pipeline := routing.PipelineOptions{
 		ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout, DeduplicatedRetryTimeout: client.debitRetryTimeout,
 	}
-	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline, RequestSlotMap: client.tracker.RequestSlotMap})
+	s.router = routing.NewRouter(s, description, routing.Options{
+		Reads: pipeline, Scans: pipeline, Writes: pipeline, RequestSlotMap: client.tracker.RequestSlotMap, Suspension: &client.clock.suspension,
+	})
 	s.router.UseLinks(s)
 	s.router.UseWriteLinks(s)
 	return s
@@ -133,7 +135,7 @@ func (s *shard) selectTotals(request *request) *pendingTotals {
 	return &s.writes
 }
 
-func (s *shard) ReadClock() time.Duration { return s.client.clock.ReadElapsed() }
+func (s *shard) ReadClock() time.Duration { return s.client.clock.readElapsed() }
 
 func (s *shard) NewTimer(expire func()) routing.Timer {
 	return &timer{expire: func() { s.runLocked(expire) }}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/looplink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -25,9 +26,9 @@ type backend struct {
 	clock   *clock.SuspendClock
 	// coarseTime is the last reading of the clock, which is at most routing.MonitorInterval old unless the process pauses.
 	coarseTime time.Duration
-	// isClockRunning is nil for a clock that is too coarse to probe. leaseResumeTime is explained at detectClockStop.
-	isClockRunning  func() bool
-	leaseResumeTime time.Duration
+	// While suspension is active, reads take the quorum routers.
+	isClockRunning func() bool
+	suspension     clientlease.Suspension
 
 	// tracker and table are nil until the cluster has been found. shards has the indexes of table.Shards.
 	tracker *discovery.Tracker
@@ -71,9 +72,7 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 	}
 	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
 	b.writes.reads = b.local
-	if system := (clock.System{}); system.IsFineGrained() {
-		b.isClockRunning = system.IsRunning
-	}
+	b.isClockRunning = clock.NewStopDetector(clock.System{}.IsFineGrained()).IsRunning
 	b.requestSlotMap = func(address string) { b.tracker.RequestSlotMap(address) }
 	return b
 }

@@ -56,7 +56,7 @@ type incomingLink struct {
 
 func newLocalReads() *localReads {
 	l := &localReads{tablesByShard: map[int]*localTable{}, tablesByToken: map[readlink.ProcessToken]*localTable{}}
-	l.clock.detector = clock.NewWallStepDetector()
+	l.clock.detector = clock.NewStopDetector(true)
 	l.queue = sharedread.NewQueue(sharedread.Options[readWaiter]{Clock: &l.clock, IsClockRunning: l.clock.isRunning, FinishRequest: l.finishRead})
 	return l
 }

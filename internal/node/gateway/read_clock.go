@@ -4,7 +4,7 @@ import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
 
 // readClock is the clock with which a worker checks the leases of its machine's leaders.
 type readClock struct {
-	detector *clock.WallStepDetector
+	detector *clock.StopDetector
 	// stopped is an injected fault, or nil.
 	stopped *clock.Faulty
 }
@@ -21,7 +21,7 @@ func (c *readClock) isRunning() bool {
 	if c.stopped != nil {
 		return c.stopped.IsRunning()
 	}
-	return !c.detector.DetectStep() && clock.System{}.IsRunning()
+	return c.detector.IsRunning()
 }
 
 // setStopped applies faultapi.GatewayFaults.IsClockStopped. Afterwards the clock has the host's value again.

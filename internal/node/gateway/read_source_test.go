@@ -50,6 +50,6 @@ func TestOnlyQuorumReadsCountAfterAStopOfTheClock(t *testing.T) {
 	require.Positive(t, countQuorumSockets())
 
 	require.True(t, s.backend.areLeasesSuspended())
-	s.backend.coarseTime = s.backend.leaseResumeTime
+	s.backend.coarseTime = s.backend.suspension.GetEndTime()
 	require.False(t, s.backend.areLeasesSuspended())
 }

@@ -33,6 +33,9 @@ type Probe struct {
 
 // Timer is the client's lease on one connection. The zero value is that of a new connection.
 type Timer struct {
+	// Suspension may be nil. While it is active, no probe accepts the lease.
+	Suspension *Suspension
+
 	// confirmedTime is the send time of the newest confirmed probe. The windows are those of the last report.
 	confirmedTime, window, minWindow time.Duration
 	// Until declinedUntil, reads state no window up to declinedWindow, which a reply has missed.
@@ -75,6 +78,8 @@ func (t *Timer) selectProbe(now time.Duration) Probe {
 		return now+max(margin, latencyMarginFactor*t.latency) < t.confirmedTime+window && (now >= t.declinedUntil || window > t.declinedWindow)
 	}
 	switch {
+	case t.Suspension.IsActive(now):
+		return Probe{sendTime: now}
 	case t.minWindow == 0:
 		return Probe{AcceptsLease: now < t.confirmedTime+t.window, sendTime: now}
 	case isUsable(t.minWindow, t.minWindow/2):
@@ -92,11 +97,17 @@ func (t *Timer) selectProbe(now time.Duration) Probe {
 // GetWindow returns the Window that applies to the reads of the last PrepareRead.
 func (t *Timer) GetWindow() time.Duration { return t.lastProbe.Window }
 
-// AcceptReply reports whether a reply that has arrived by now is within the window of its read, which is not 0.
+// AcceptsLease reports whether the reads of the last PrepareRead may be lease reads.
+func (t *Timer) AcceptsLease() bool { return t.lastProbe.AcceptsLease }
+
+// AcceptReply reports whether a reply that has arrived by now is outside a Suspension, and within the window of its read, if that is not 0.
 // A later one is linearizable too, but a frozen leader may have produced it while a successor served. The caller
 // repeats that read, and for one shortest window gets a longer window or quorum reads, so that the repetitions end.
 func (t *Timer) AcceptReply(window, now time.Duration) bool {
-	if now < t.confirmedTime+window {
+	if t.Suspension.IsActive(now) {
+		return false
+	}
+	if window == 0 || now < t.confirmedTime+window {
 		return true
 	}
 	if now >= t.declinedUntil {

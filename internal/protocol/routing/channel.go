@@ -116,7 +116,7 @@ func (c *Channel[P]) HandleReply(frame *readlink.Reply, arrivalTime time.Duratio
 	request, isAwaited := c.takeRead(frame.Number)
 	switch {
 	case !isAwaited:
-	case isAnswered && (request.leaseWindow == 0 || c.lease.AcceptReply(request.leaseWindow, arrivalTime)):
+	case isAnswered && c.lease.AcceptReply(request.leaseWindow, arrivalTime):
 		c.router.links.resultCount++
 		c.router.reads.hedges.budget++
 		return request, true

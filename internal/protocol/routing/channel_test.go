@@ -28,13 +28,17 @@ type fakeGateway struct {
 // newLinkedShard returns a shard whose reads take the link.
 func newLinkedShard(t *testing.T, minWindow time.Duration) (*fakeShard, *fakeGateway) {
 	s := newFakeShard(t, time.Minute)
+	return s, s.addGateway(minWindow)
+}
+
+func (s *fakeShard) addGateway(minWindow time.Duration) *fakeGateway {
 	g := &fakeGateway{shard: s, freezeTime: time.Hour, minWindow: minWindow}
 	s.router.UseLinks(g)
 	s.runReads(10 * time.Millisecond)
 	announceGateway(s.leader.sockets[0].connection)
 	s.runReads(time.Second)
-	require.Equal(t, 100, g.countAnswers(s.runReads(100*time.Millisecond)))
-	return s, g
+	require.Equal(s.t, 100, g.countAnswers(s.runReads(100*time.Millisecond)))
+	return g
 }
 
 func announceGateway(c *Connection[int]) {

@@ -60,6 +60,7 @@ type command struct {
 
 func (r *Router[P]) openConnection(address string) *Connection[P] {
 	c := &Connection[P]{router: r, address: address}
+	c.lease.timer.Suspension = r.suspension
 	r.connections = append(r.connections, c)
 	c.socket = r.host.OpenSocket(c)
 	return c
@@ -131,7 +132,7 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 		c.handleRefusal(request, reply.Bytes)
 		return request, false
 	}
-	if request.leaseWindow != 0 && !c.isReplyInWindow(request.leaseWindow) {
+	if request.acceptsLease && !c.isReplyInWindow(request.leaseWindow) {
 		c.pipeline.retryRequest(request, false, errLateReply)
 		return request, false
 	}

@@ -34,6 +34,8 @@ type Request[P any] struct {
 	// Slot is that of the keys, or WholeShard.
 	Slot    uint16
 	hedgeID hedgeID
+	// acceptsLease is true if this attempt on a connection may be a lease read.
+	acceptsLease bool
 	// leaseWindow is the window that the connection had stated when it sent this attempt, or 0.
 	leaseWindow time.Duration
 }

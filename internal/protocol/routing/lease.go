@@ -50,8 +50,9 @@ func (c *Connection[P]) prepareReads() (probe clientlease.Probe, isAcquiring boo
 	return probe, false
 }
 
+// isReplyInWindow takes the window of a read that accepts the lease, which is 0 if it has stated none.
 func (c *Connection[P]) isReplyInWindow(window time.Duration) bool {
-	if c.lease.isQuorumReply {
+	if c.lease.isQuorumReply || window == 0 && c.router.suspension.GetEndTime() == 0 {
 		return true
 	}
 	if c.lease.arrivalTime == 0 {

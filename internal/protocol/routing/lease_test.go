@@ -94,3 +94,43 @@ func TestReadsStayOnALaggingLeaderWhileItsFollowersLagToo(t *testing.T) {
 		require.Zero(t, follower.requestCount)
 	}
 }
+
+func TestSuspensionRepeatsLeaseReadsAsQuorumReads(t *testing.T) {
+	for _, minWindow := range []time.Duration{0, time.Hour} {
+		s := newFakeShard(t, time.Minute)
+		s.router.suspension = &clientlease.Suspension{}
+		s.submitRequest(Read)
+		s.advanceClock(time.Second)
+		socket := s.leader.sockets[0]
+		timer := &socket.connection.lease.timer
+		socket.connection.lease.support = leaseSupported
+		probe, _ := timer.PrepareRead(s.now)
+		timer.HandleReport(probe, clientlease.Report{Term: 1, NextRound: 1, ConfirmedRound: 1, Duration: time.Hour, MinWindow: minWindow})
+
+		socket.commandNames = nil
+		read, write := s.submitRequest(Read), s.submitRequest(PlainWrite)
+		s.router.suspension.CheckClock(func() bool { return false }, s.ReadClock)
+		s.advanceClock(time.Second)
+		require.Equal(t, []string{"REQUEST", "LEASE OFF", "REQUEST"}, socket.commandNames[1:])
+		s.getMaxLatency(read, write)
+		require.Equal(t, 1, write.attemptCount)
+
+		s.advanceClock(time.Minute)
+		require.Equal(t, 1, s.runReads(time.Millisecond)[0].attemptCount)
+		require.True(t, timer.AcceptsLease())
+	}
+}
+
+func TestSuspensionKeepsReadsOffTheChannel(t *testing.T) {
+	s := newFakeShard(t, time.Minute)
+	s.router.suspension = &clientlease.Suspension{}
+	g := s.addGateway(0)
+	reads := []*fakeRequest{s.submitRequest(Read)}
+	s.router.suspension.CheckClock(func() bool { return false }, s.ReadClock)
+	reads = append(reads, s.runReads(time.Second)...)
+	s.getMaxLatency(reads...)
+	require.Zero(t, g.countAnswers(reads))
+
+	s.advanceClock(time.Minute)
+	require.Positive(t, g.countAnswers(s.runReads(time.Second)))
+}

@@ -93,6 +93,7 @@ func (r *Router[P]) checkChannel() {
 		l.channel.checkTimeouts()
 	} else if c := r.selectGateway(&l.channelSchedule, &r.reads); c != nil {
 		l.channel = &Channel[P]{router: r, connection: c, detector: overdueDetector{interval: minCheckInterval}}
+		l.channel.lease.Suspension = r.suspension
 		l.channel.timer, l.channel.socket = r.host.NewTimer(l.channel.checkReads), l.host.OpenChannel(l.channel)
 	}
 }

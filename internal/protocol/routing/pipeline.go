@@ -197,7 +197,7 @@ func (c *Connection[P]) sendNextRequest(queue *fifo.Queue[Request[P]]) {
 		c.requestSlotReports()
 	}
 	c.prepareDeadline(queue.Peek())
-	queue.Peek().leaseWindow = c.lease.timer.GetWindow()
+	queue.Peek().acceptsLease, queue.Peek().leaseWindow = c.lease.timer.AcceptsLease(), c.lease.timer.GetWindow()
 	c.socket.SendRequest(queue.Peek())
 	c.inFlight.Push(queue.Pop())
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 )
 
 // MonitorInterval is the period at which the host calls Router.CheckTimeouts.
@@ -28,6 +30,8 @@ type Options struct {
 	IsEager bool
 	// RequestSlotMap, unless nil, makes the host fetch the slot map of a node for AdoptTable. It must not block.
 	RequestSlotMap func(address string)
+	// Suspension may be nil. While it is active, the router sends quorum reads, and repeats the lease reads in flight.
+	Suspension *clientlease.Suspension
 }
 
 // Router holds the pending requests and the connections of one shard. It sends each request to the
@@ -45,6 +49,7 @@ type Router[P any] struct {
 	links                routerLinks[P]
 	writeLinks           writeLinks[P]
 	locator              *Locator
+	suspension           *clientlease.Suspension
 	connections          []*Connection[P] // all that are not closed
 	lastFailure          error            // explains a retry timeout
 	idleDuration         time.Duration
@@ -54,6 +59,7 @@ type Router[P any] struct {
 // NewRouter returns a router that assumes that shard.Addresses[0] leads.
 func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
 	r := &Router[P]{host: host, isEager: options.IsEager, shard: ownership{Shard: shard, requestSlotMap: options.RequestSlotMap}, locator: NewLocator(shard.Addresses)}
+	r.suspension = options.Suspension
 	r.reads.initialize(r, options.Reads, ReadTimeout)
 	r.writes.initialize(r, options.Writes, WriteTimeout)
 	r.scans.initialize(r, options.Scans, ReadTimeout)

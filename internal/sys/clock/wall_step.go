@@ -18,8 +18,9 @@ func NewWallStepDetector() *WallStepDetector {
 	return &WallStepDetector{readOffset: readWallOffset, offset: readWallOffset()}
 }
 
-func readWallOffset() time.Duration {
-	now := time.Now()
+func readWallOffset() time.Duration { return computeWallOffset(time.Now()) }
+
+func computeWallOffset(now time.Time) time.Duration {
 	return now.Round(0).Sub(processStart) - now.Sub(processStart)
 }
 
