@@ -78,6 +78,7 @@ func (s *stopper) advanceStop() {
 	}
 	isOver := !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now)
 	if isOver && (!s.node.needsSharedLog() || now.Sub(s.startTime) > maxStopTimeout-exitDuration) {
+		s.node.server.AnnounceExit()
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)

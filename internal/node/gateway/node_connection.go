@@ -96,7 +96,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 		c.handshakeCount++
 		c.SendCommand(respconn.ListAuthArguments(login)...)
 	}
-	socket.InputLimit = resp.MaxReplySize
+	socket.InputLimit, socket.ReadsAfterRemoteClose = resp.MaxReplySize, true
 	c.SendCommand(helloCommand, "3")
 	c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
 	if c.isSerial = c.shard.isFull(); !c.isSerial {

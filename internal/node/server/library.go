@@ -8,6 +8,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
+const gatewayName = "leasekv-gateway"
+
 // PipeliningGatewayName follows the name leasekv-gateway, which a node of 0.4.0 keeps.
 const PipeliningGatewayName = "leasekv-gateway-pipelining"
 
@@ -18,7 +20,7 @@ var libraries = map[string]session.Library{
 	"rueidis":             {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
 	"redis-py":            {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
 	"ioredis":             {DemotesMasterLate: true, RoutesMultiSeparately: true},
-	"leasekv-gateway":     {ResendsUncertainWrites: true},
+	gatewayName:           {ResendsUncertainWrites: true},
 	PipeliningGatewayName: {ResendsUncertainWrites: true, ResendsLostPipelines: true},
 	"jedis":               {ResumesWrites: true, RoutesMultiSeparately: true},
 	"se.redis":            {ResumesWrites: true, RoutesMultiSeparately: true},
@@ -57,6 +59,9 @@ func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, er
 		}
 		c.setLibrary(otherLibrary, evidenceVersion)
 	case isKnown:
+		if c.node != nil {
+			c.node.isGateway = strings.HasPrefix(name, gatewayName)
+		}
 		c.setLibrary(library, evidenceKnownName)
 	default:
 		c.hasSentNameAlone = len(c.followingInput) == 0

@@ -25,6 +25,8 @@ type nodeSession struct {
 	hasRead        bool
 	// verifiesIdentity marks the Go client and the gateway.
 	reportsSlots, verifiesIdentity bool
+	// isGateway is true after a gateway's library name.
+	isGateway bool
 }
 
 // OpenSession implements Backend.

@@ -13,6 +13,7 @@ import (
 
 var (
 	errLeaderChanged = errors.New("another node became the leader")
+	errNodeExited    = errors.New("the node has exited")
 	errUnused        = errors.New("the connection is no longer needed")
 	errWriteExpired  = fmt.Errorf("a DEBIT or CREDIT is unanswered %v after RetryTimeout", WriteTimeout)
 )
@@ -97,6 +98,9 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	case unordered.IsThrottled(reply):
 		c.reduceWindow()
 		return request, false
+	case unordered.IsExit(reply):
+		c.closeConnection(errNodeExited, false)
+		return request, false
 	// A node of 0.4.0 lets a script return these as its error.
 	case c.pipeline != &c.router.writes && (unordered.IsQuorumBegin(reply) || unordered.IsQuorumEnd(reply)):
 		c.lease.isQuorumReply = unordered.IsQuorumBegin(reply)
@@ -170,7 +174,10 @@ func (c *Connection[P]) ResumeSending() {
 }
 
 // HandleClose closes the socket because of cause, and retries or fails the requests in flight.
-func (c *Connection[P]) HandleClose(cause error) {
+func (c *Connection[P]) HandleClose(cause error) { c.closeConnection(cause, true) }
+
+// closeConnection is HandleClose. mayBeExecuted applies to the requests in flight.
+func (c *Connection[P]) closeConnection(cause error, mayBeExecuted bool) {
 	if c.isClosed {
 		return
 	}
@@ -183,7 +190,7 @@ func (c *Connection[P]) HandleClose(cause error) {
 		p.retryRequest(read.request, true, cause)
 	}
 	for c.inFlight.GetLength() > 0 {
-		p.retryRequest(c.inFlight.Pop(), true, cause)
+		p.retryRequest(c.inFlight.Pop(), mayBeExecuted, cause)
 	}
 	if c.isActive || errors.Is(cause, ErrWrongNode) {
 		r.lastFailure = cause

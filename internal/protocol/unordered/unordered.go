@@ -5,6 +5,9 @@
 // After CLIENT UNORDERED, a read that must wait for a write gets the marker "-DEFERRED" in its position.
 // Later, the marker "-RESUMED n" precedes the reply to the nth deferred read of the connection, counted from 1.
 // If such a connection states a lease window, "-QUORUM BEGIN" and "-QUORUM END" enclose the replies that used no lease.
+//
+// A node that exits sends the Go client and gateways a last marker: it has executed no request that is still unanswered.
+//
 // The markers are error frames, which no value or script can imitate, and which are alike in RESP2 and RESP3.
 package unordered
 
@@ -21,6 +24,17 @@ import (
 const deferredMarker, resumedPrefix, throttledMarker = "DEFERRED", "RESUMED ", "THROTTLED"
 
 const quorumBeginMarker, quorumEndMarker = "QUORUM BEGIN", "QUORUM END"
+
+// exitMarker is a true refusal for a client of 0.4.0, which takes it for the next reply. No release lets a script return that code.
+const exitMarker = "TRYAGAIN this node is exiting, and has executed no unanswered request of this connection"
+
+// AppendExit appends the marker that follows the last reply of a connection.
+func AppendExit(output []byte) []byte { return resp.AppendError(output, exitMarker) }
+
+// IsExit reports whether frame is the result of AppendExit.
+func IsExit(frame *resp.Reply) bool {
+	return frame.Kind == resp.KindError && string(frame.Bytes) == exitMarker
+}
 
 // AppendQuorumBegin appends the marker that precedes a run of replies to quorum reads. It answers no request.
 func AppendQuorumBegin(output []byte) []byte { return resp.AppendError(output, quorumBeginMarker) }
@@ -66,7 +80,7 @@ func IsResumed(frame *resp.Reply) bool {
 
 // IsMarker reports whether frame is any of the markers.
 func IsMarker(frame *resp.Reply) bool {
-	return IsThrottled(frame) || IsDeferred(frame) || IsResumed(frame) || IsQuorumBegin(frame) || IsQuorumEnd(frame)
+	return IsThrottled(frame) || IsDeferred(frame) || IsResumed(frame) || IsQuorumBegin(frame) || IsQuorumEnd(frame) || IsExit(frame)
 }
 
 // Tracker holds a client's deferred requests of one connection. The zero value is empty.

@@ -62,6 +62,8 @@ type Conn struct {
 	Output []byte
 	// InputLimit replaces MaxKeptInputSize if it is higher.
 	InputLimit int
+	// ReadsAfterRemoteClose delays the close after a write that the remote side's close has failed, until the end of the input.
+	ReadsAfterRemoteClose bool
 
 	loop          *Loop
 	fd            int
@@ -359,6 +361,10 @@ func (c *Conn) writeOutput(maxSize int) sendResult {
 	}
 	result, err := c.sendOutput(maxSize)
 	if err != nil {
+		if c.ReadsAfterRemoteClose && c.state == stateOpen && c.canRead() && (errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET)) {
+			c.isWriteBlocked = true
+			return sendBlocked
+		}
 		c.closeWithCause(fmt.Errorf("write: %w", err))
 		return sendFinished
 	}
