@@ -10,22 +10,33 @@ import (
 // leaseClock times the leases and timeouts of a Client.
 type leaseClock struct {
 	readElapsed func() time.Duration
-	// newProbe returns the IsRunning of a new clock.StopDetector.
-	newProbe   func() func() bool
+	// newProbe returns a function that is for one goroutine. That returns the results of readElapsed and clock.StopDetector.IsRunning.
+	newProbe   func() clockProbe
 	suspension clientlease.Suspension
 }
 
+type clockProbe func() (elapsed time.Duration, isRunning bool)
+
 func newSystemClock() *leaseClock {
-	isFineGrained := clock.System{}.IsFineGrained()
-	return &leaseClock{
-		readElapsed: clock.NewSuspendClock(clock.System{}.ReadBoot).ReadElapsed,
-		newProbe:    func() func() bool { return clock.NewStopDetector(isFineGrained).IsRunning },
-	}
+	suspendClock, isFineGrained := clock.NewSuspendClock(clock.System{}.ReadBoot), clock.System{}.IsFineGrained()
+	return &leaseClock{readElapsed: suspendClock.ReadElapsed, newProbe: func() clockProbe {
+		detector := clock.NewStopDetector(isFineGrained)
+		return func() (time.Duration, bool) {
+			isRunning := detector.IsRunning()
+			return suspendClock.ConvertTime(detector.GetLastTime()), isRunning
+		}
+	}}
 }
 
-// newStopCheck returns the function that the reader of one socket calls before each batch of replies. It must
-// precede the first probe on that socket, so that the reader notices every step within its leases by itself.
-func (c *leaseClock) newStopCheck() func() {
-	isRunning := c.newProbe()
-	return func() { c.suspension.CheckClock(isRunning, c.readElapsed) }
+// newStopCheck returns the readElapsed that the reader of one socket must call before each batch of replies. Call
+// newStopCheck before the first lease probe on that socket, so that the reader notices every step within its leases by itself.
+func (c *leaseClock) newStopCheck() func() time.Duration {
+	probe := c.newProbe()
+	return func() time.Duration {
+		elapsed, isRunning := probe()
+		if !isRunning {
+			c.suspension.RecordStop(elapsed)
+		}
+		return elapsed
+	}
 }

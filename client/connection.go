@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
@@ -121,7 +122,7 @@ func (c *connection) waitForBatch(emptyBuffer []byte) (batch []byte) {
 	return nil
 }
 
-func (c *connection) readReplies(socket net.Conn, checkClock func()) error {
+func (c *connection) readReplies(socket net.Conn, checkClock func() time.Duration) error {
 	var reader respconn.Reader
 	var completions []completion
 	for {

@@ -26,7 +26,7 @@ type readLink struct {
 	client *Client
 	cancel context.CancelFunc
 	// checkClock is the result of leaseClock.newStopCheck.
-	checkClock func()
+	checkClock func() time.Duration
 
 	mutex      sync.Mutex // guards the following fields
 	canWrite   sync.Cond
@@ -137,8 +137,7 @@ func (l *readLink) readFrames(socket net.Conn) {
 	for input := make([]byte, 0, maxBatchSize); ; {
 		input = slices.Grow(input, maxBatchSize/2)
 		readSize, err := socket.Read(input[len(input):cap(input)])
-		l.checkClock()
-		rest, arrivalTime := input[:len(input)+readSize], l.client.clock.readElapsed()
+		rest, arrivalTime := input[:len(input)+readSize], l.checkClock()
 		for size := 1; size > 0 && err == nil; rest = rest[size:] {
 			if size, err = readlink.ParseReply(rest, &frame); size > 0 {
 				l.handleFrame(&frame, arrivalTime)

@@ -24,7 +24,9 @@ func readAfterJointFreeze(t *testing.T, isRunning func() bool) (balance int64) {
 	var isFrozen atomic.Bool
 	reader, err := dialWithClock(ctx, Options{Addresses: cluster.GetAddresses()}, net.DefaultResolver, &leaseClock{
 		readElapsed: func() time.Duration { return time.Duration(elapsed.Load()) },
-		newProbe:    func() func() bool { return func() bool { return !isFrozen.Load() || isRunning() } },
+		newProbe: func() clockProbe {
+			return func() (time.Duration, bool) { return time.Duration(elapsed.Load()), !isFrozen.Load() || isRunning() }
+		},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { reader.Close() })
@@ -70,5 +72,17 @@ func TestKnownIssueClientFrozenWithTheLeaderReadsAStaleValue(t *testing.T) {
 	if balance := readAfterJointFreeze(t, func() bool { return true }); balance != 100 {
 		require.EqualValues(t, 40, balance)
 		t.Skip("the read did not reach the frozen leader first")
+	}
+}
+
+// A read link needs one reading for each batch in any case.
+func BenchmarkClockOfABatch(b *testing.B) {
+	clock := newSystemClock()
+	for name, readClock := range map[string]func() time.Duration{"reading": clock.readElapsed, "stop-check": clock.newStopCheck()} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				readClock()
+			}
+		})
 	}
 }

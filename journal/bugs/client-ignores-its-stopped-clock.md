@@ -4,7 +4,7 @@
 
 **Cause.** Only nodes and gateways probed their clocks. For the leases of other machines, a gateway also ignored a step of the wall clock.
 
-**Fix.** Both call `clientlease.Suspension.CheckClock` before each batch of replies. If the clock stands still, or the wall clock has stepped forward by 100 ms or more, they repeat the lease reads in flight, and use quorum reads for a minute.
+**Fix.** Both ask a `clock.StopDetector` before each batch of replies. If the clock stands still, or the wall clock has stepped forward by 100 ms or more, they repeat the lease reads in flight, and use quorum reads for a minute (`clientlease.Suspension`).
 Each reader of a socket has its own detector, so none can accept a reply between another's detection and the suspension.
 
 **What remains cannot be fixed.** A client that stops with its clocks and with the leader, and gets its reply before any step of its wall clock, observes the same as in a run [without the stop](frozen-leader-stale-read.md).

@@ -2,8 +2,8 @@ package gateway
 
 // detectClockStop precedes each batch of replies.
 func (b *backend) detectClockStop() {
-	if b.isClockRunning != nil {
-		b.suspension.CheckClock(b.isClockRunning, b.readClock)
+	if b.isClockRunning != nil && !b.isClockRunning() {
+		b.suspension.RecordStop(b.readClock())
 	}
 }
 

@@ -12,12 +12,8 @@ const suspensionDuration = time.Minute
 // that was timed with that clock, also after it continues. It is safe for concurrent use, and the zero value is inactive.
 type Suspension struct{ endTime atomic.Int64 }
 
-// CheckClock must precede each batch of replies. isRunning is clock.StopDetector.IsRunning, and readClock times the leases.
-func (s *Suspension) CheckClock(isRunning func() bool, readClock func() time.Duration) {
-	if !isRunning() {
-		s.endTime.Store(int64(readClock() + suspensionDuration))
-	}
-}
+// RecordStop follows each failure of clock.StopDetector.IsRunning, which the client must call before each batch of replies.
+func (s *Suspension) RecordStop(now time.Duration) { s.endTime.Store(int64(now + suspensionDuration)) }
 
 // GetEndTime returns 0 if the clock has never stopped, or s is nil.
 func (s *Suspension) GetEndTime() time.Duration {

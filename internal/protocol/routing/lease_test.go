@@ -109,7 +109,7 @@ func TestSuspensionRepeatsLeaseReadsAsQuorumReads(t *testing.T) {
 
 		socket.commandNames = nil
 		read, write := s.submitRequest(Read), s.submitRequest(PlainWrite)
-		s.router.suspension.CheckClock(func() bool { return false }, s.ReadClock)
+		s.router.suspension.RecordStop(s.now)
 		s.advanceClock(time.Second)
 		require.Equal(t, []string{"REQUEST", "LEASE OFF", "REQUEST"}, socket.commandNames[1:])
 		s.getMaxLatency(read, write)
@@ -126,7 +126,7 @@ func TestSuspensionKeepsReadsOffTheChannel(t *testing.T) {
 	s.router.suspension = &clientlease.Suspension{}
 	g := s.addGateway(0)
 	reads := []*fakeRequest{s.submitRequest(Read)}
-	s.router.suspension.CheckClock(func() bool { return false }, s.ReadClock)
+	s.router.suspension.RecordStop(s.now)
 	reads = append(reads, s.runReads(time.Second)...)
 	s.getMaxLatency(reads...)
 	require.Zero(t, g.countAnswers(reads))

@@ -6,8 +6,8 @@ import "time"
 // stepped forward. It is not safe for concurrent use.
 type StopDetector struct {
 	steps WallStepDetector
-	// reading is the monotonic part of the last reading of steps.
-	reading Instant
+	// lastTime is the last reading of steps.
+	lastTime time.Time
 	// readMonotonic is nil for a clock source that is too coarse to probe.
 	readMonotonic func() Instant
 }
@@ -23,12 +23,14 @@ func NewStopDetector(isFineGrained bool) *StopDetector {
 }
 
 func (d *StopDetector) readOffset() time.Duration {
-	now := time.Now()
-	d.reading = Instant(now.Sub(processStart))
-	return computeWallOffset(now)
+	d.lastTime = time.Now()
+	return computeWallOffset(d.lastTime)
 }
+
+// GetLastTime returns a time from within the last IsRunning, which saves its caller another reading.
+func (d *StopDetector) GetLastTime() time.Time { return d.lastTime }
 
 // IsRunning reports whether the clocks advance during the call, and have had no step since the previous one.
 func (d *StopDetector) IsRunning() bool {
-	return !d.steps.DetectStep() && (d.readMonotonic == nil || d.readMonotonic() > d.reading || isAdvancing(d.readMonotonic))
+	return !d.steps.DetectStep() && (d.readMonotonic == nil || d.readMonotonic() > Instant(d.lastTime.Sub(processStart)) || isAdvancing(d.readMonotonic))
 }

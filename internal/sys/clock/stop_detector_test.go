@@ -15,7 +15,7 @@ func TestStopDetectorReportsAStepOnceAndAStopWhileItLasts(t *testing.T) {
 		require.False(t, detector.IsRunning())
 		require.True(t, detector.IsRunning())
 
-		detector.readMonotonic = func() Instant { return detector.reading }
+		detector.readMonotonic = func() Instant { return Instant(detector.lastTime.Sub(processStart)) }
 		require.False(t, detector.IsRunning())
 		require.False(t, detector.IsRunning())
 	}

@@ -26,8 +26,10 @@ func NewSuspendClock(readBoot func() Instant) *SuspendClock {
 }
 
 // ReadElapsed is safe for concurrent use.
-func (c *SuspendClock) ReadElapsed() time.Duration {
-	now := time.Now()
+func (c *SuspendClock) ReadElapsed() time.Duration { return c.ConvertTime(time.Now()) }
+
+// ConvertTime is ReadElapsed for a result of time.Now that the caller has just read.
+func (c *SuspendClock) ConvertTime(now time.Time) time.Duration {
 	elapsed := now.Sub(c.startTime)
 	return elapsed + c.measureSuspend(now.Round(0).Sub(c.startTime)-elapsed)
 }

@@ -21,7 +21,7 @@ func NewWallStepDetector() *WallStepDetector {
 func readWallOffset() time.Duration { return computeWallOffset(time.Now()) }
 
 func computeWallOffset(now time.Time) time.Duration {
-	return now.Round(0).Sub(processStart) - now.Sub(processStart)
+	return time.Duration(now.UnixNano()-processStart.UnixNano()) - now.Sub(processStart)
 }
 
 // DetectStep reports whether the wall clock has stepped forward since the previous call.
