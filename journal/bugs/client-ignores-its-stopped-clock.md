@@ -12,4 +12,5 @@ Each reader of a socket has its own detector, so none can accept a reply between
 
 **Tests.** `TestClientThatNoticesAStopOfItsClockReadsNoStaleValue` uses real nodes and an injected clock in the client. `TestSuspensionRepeatsLeaseReadsAsQuorumReads`, `TestSuspensionKeepsReadsOffTheChannel` and `TestStopDetectorReportsAStepOnceAndAStopWhileItLasts` cover the parts. The host's wall clock was not stepped.
 
-**Cost.** COST A forward step of the wall clock, or a suspend, costs a client or a gateway a minute of quorum reads.
+**Cost.** For each batch of replies, about 45 ns on a read link of the Go client, which read the clock before, and 120 ns on its connections to nodes (`BenchmarkClockOfABatch`, AMD EPYC, where one reading takes 30 ns). A gateway pays about 45 ns more.
+A forward step of the wall clock, or a suspend, costs a client or a gateway a minute of quorum reads.
