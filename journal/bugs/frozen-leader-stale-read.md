@@ -21,4 +21,4 @@ The expected failure `frozen_leader_stale_read` in test/knownissues shows what r
 
 **With gateways and `fast`.** A gateway on the leader's machine stops with it, so it is no witness, and with `fast` it gets quorum reads. A client that is stopped together with the leader is the same pair of runs:
 neither sees the stop, so neither can tell it from a prompt reply. The followers cannot tell that leader from a dead one, so the tolerated stop is always shorter than the failover: 0.7 s with `fast` ([adaptive promises](../adaptive-promise.md)).
-That argument covers only a stop that the client cannot observe. The Go client neither [probes its clock](gateway-ignores-its-stopped-clock.md) nor looks for a step of the wall clock, so it also misses the stops that those would reveal.
+That argument covers only a stop that the client cannot observe. Gateways and the Go client [detect the others](client-ignores-its-stopped-clock.md).

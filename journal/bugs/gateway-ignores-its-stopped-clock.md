@@ -4,7 +4,7 @@
 
 **Cause.** Only the reads from the memory of local leaders probed the clock.
 
-**Fix.** The gateway probes it before each batch of replies. After a stop it accepts only quorum reads for a minute, because the leases that it has timed also end late. A gateway that freezes together with its clocks still cannot notice that, and the Go client does not probe.
+**Fix.** The gateway probes it before each batch of replies. After a stop it accepts only quorum reads for a minute, because the leases that it has timed also end late. A gateway that freezes together with its clocks still cannot notice that. The Go client has [the same rule](client-ignores-its-stopped-clock.md).
 
 **Test.** `TestOnlyQuorumReadsCountAfterAStopOfTheClock`.
 

@@ -9,6 +9,6 @@ If that exceeds the revision which `recover` would install, it modifies nothing,
 
 **Open.** If no such gateway has polled a survivor, nothing that `recover` can reach differs from a run without the change, in which it must succeed. The `user` command has then exited with 1, and named the survivor as unconfirmed.
 
-**Cost.** A user with the role `read-write` can state any revision on an admin port, and so block the recovery of the group while it keeps doing so.
+**Cost.** A user with the role `gateway` can state any revision on an admin port, and so block the recovery of the group while it keeps doing so. [Lower roles cannot](user-blocks-recover.md).
 
 **Tests.** `TestOutdatedMachineReadmitsNoRemovedUser`, `TestRecoverRefusesUsersThatAreOlderThanThoseOfAGateway`.

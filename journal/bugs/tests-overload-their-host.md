@@ -7,7 +7,7 @@ In another run, the scenario `one-way-cut` missed P5 with `fast`.
 Many tests permit no failed write, but a leader answers `UNCERTAIN` after `request_timeout` without progress, as the manual states.
 
 With delays of 0.8 to 3 s that `strace` added to some log writes, the gateway's test failed 7 of 7 runs with `UNCERTAIN`, 6 of them with that reply of the leader. Without delays, 25 of 25 passed. No run had a wrong count or a closed client connection.
-In the seventh, the reload stopped a node that had become the leader during the delays, and the gateway's next write met the closed socket. The gateway reports that as `UNCERTAIN`, because it does not track which bytes the kernel has accepted.
+In the seventh, the reload stopped a node that had become the leader during the delays, and the gateway's next write met the closed socket. That `UNCERTAIN` was [a bug of its own](write-crosses-exit-of-node.md).
 
 **Rejected.** With a `request_timeout` of 15 s, 3 of 11 runs still failed, because a router closes a connection that has been silent for 5 s.
 
