@@ -153,3 +153,22 @@ func TestEachSuccessfulOneOfConcurrentMovesEmptiesItsMachine(t *testing.T) {
 	}
 	require.Greater(t, checkedCount, 200)
 }
+
+func TestPlanIsOutdatedByAnotherShardCount(t *testing.T) {
+	for _, shardCount := range []int{1, 3} {
+		planned := newPlanTester(t, topology.Plan{ShardCount: 2, ReplicaCount: 3})
+		resized := newPlanTester(t, topology.Plan{ShardCount: shardCount, ReplicaCount: 3}).document
+		require.False(t, hasNewerLayout(planned.cluster, resized))
+		for name, fillPlan := range map[string]func(*Plan) error{
+			"drain": func(plan *Plan) error { return plan.DrainMachine("m2", true) },
+			"move":  func(plan *Plan) error { return plan.MoveMachine("m2", topology.NewLocalMachines(4)[3:]) },
+		} {
+			plan := NewPlan(planned.cluster)
+			require.NoError(t, fillPlan(plan))
+			steps, err := plan.listSteps()
+			require.NoError(t, err)
+			_, err = plan.addToDocument(resized.Clone(), steps, configuration.Plan{})
+			require.ErrorIs(t, err, errPlanOutdated, "%s with %d shards", name, shardCount)
+		}
+	}
+}

@@ -45,6 +45,7 @@ func (s ShardPlacement) PlaceShards(ctx context.Context, client *adminclient.Cli
 			allocator.NodeCounts[machine.Name]++
 			p.lastNodeID++
 			node := p.newNode(p.lastNodeID, shard, machine)
+			node.IsDrained = isMachineDrained(client.GetDocument(), machine.Name)
 			if node.Replica = replica; node.AdminPort > math.MaxUint16 {
 				return nil, fmt.Errorf("host %s has no free ports from %d on for shard %d", machine.Host, p.BasePort, shard)
 			}

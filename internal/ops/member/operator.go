@@ -265,7 +265,7 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	}
 	o.setStepCount(len(slices.Concat(steps...)))
 	return o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {
-		if o.store != nil && len(steps[shard]) > 0 {
+		if o.store != nil && len(steps[shard]) > 0 || shard >= o.GetCluster().ShardCount { // A concurrent plan may have retired it.
 			return nil
 		}
 		for _, next := range steps[shard] {

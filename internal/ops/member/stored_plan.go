@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 )
 
@@ -31,13 +32,18 @@ func (o *Operator) attemptChange(ctx context.Context, fillPlan func(*Plan) error
 // readDocument returns the current document, after it has recorded the layouts that it lacks and the operator has seen.
 func (o *Operator) readDocument(ctx context.Context) (*configuration.Document, error) {
 	document, err := o.store.ReadDocument(ctx)
-	if err == nil && slices.ContainsFunc(document.Shards, func(shard configuration.Shard) bool {
-		return shard.Layout.Revision.Number < o.GetCluster().Revisions[shard.Layout.Shard].Number
-	}) {
+	if err == nil && hasNewerLayout(o.GetCluster(), document) {
 		err = reconciler.RecordLayouts(ctx, o.store)
 	}
 	o.mergeDocument()
 	return o.getClient().GetDocument(), err
+}
+
+// hasNewerLayout ignores the shards that only one of cluster and document has, as after a concurrent resize.
+func hasNewerLayout(cluster *topology.Cluster, document *configuration.Document) bool {
+	return slices.ContainsFunc(document.Shards[:min(len(document.Shards), cluster.ShardCount)], func(shard configuration.Shard) bool {
+		return shard.Layout.Revision.Number < cluster.Revisions[shard.Layout.Shard].Number
+	})
 }
 
 func (o *Operator) mergeDocument() {

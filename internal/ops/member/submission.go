@@ -36,6 +36,9 @@ func (p *Plan) addToDocument(document *configuration.Document, steps [][]step, s
 	if repeated := findRepeatedPlan(document, stored.Command); repeated != nil {
 		return []uint64{repeated.ID}, nil
 	}
+	if len(document.Shards) != len(steps) {
+		return nil, fmt.Errorf("the cluster has %d shards instead of %d: %w", len(document.Shards), len(steps), errPlanOutdated)
+	}
 	for shard := range steps {
 		// Until a shard's first change, its addresses are those of the cluster files, which may have been edited.
 		if recorded, layout := document.FindLayout(shard), p.cluster.GetLayout(shard); len(steps[shard]) > 0 && recorded.Revision.Number == 0 && layout.Revision.Number == 0 {
