@@ -73,23 +73,24 @@ type recoverCommand struct {
 	isForced   bool
 }
 
-// recoverCluster handles the configuration group first. Only an empty start and a reassignment of slots depend on it, because a log names its own members.
+// recoverCluster handles the configuration group first. Only an empty start and the ownership of slots depend on it, because a log names its own members.
 func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.Client) error {
 	store, groupErr := adminclient.NewDocumentStore(client)
 	if groupErr != nil {
-		if _, err := r.recoverShards(ctx, client, nil); err != nil {
-			return err
-		}
-		return checkSlotsWithoutGroup(ctx, client)
+		_, err := r.recoverShards(ctx, client, nil, nil)
+		return cmp.Or(err, r.checkSlotsWithoutGroup(ctx, client)) // The check also runs if only some shards have been recovered.
 	}
-	hasSlotTables := reshard.HasSlotTables(ctx, client)
+	if err := r.findDocumentOfResize(ctx, store); err != nil {
+		return err
+	}
+	hasSlotTables := reshard.HasSlotTables(ctx, store.GetClient())
 	if len(r.shards) == 0 || r.options.StartsEmpty || hasSlotTables {
 		store, groupErr = recoverGroup(ctx, r.output, store, r.isForced, r.options.RemovesUnreachable)
 	}
 	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied) || errors.Is(groupErr, reconciler.ErrUsersUnknown)) {
 		return groupErr
 	}
-	wasNeeded, err := r.recoverShards(ctx, store.GetClient(), groupErr)
+	wasNeeded, err := r.recoverShards(ctx, store.GetClient(), store, groupErr)
 	if r.isForced && groupErr == nil && store.ConfirmDocument(ctx) == nil {
 		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
 	}
@@ -103,8 +104,8 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 	return err
 }
 
-// recoverShards fails with groupErr only if no shard needs recovery.
-func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, groupErr error) (wasNeeded bool, err error) {
+// recoverShards fails with groupErr only if no shard needs recovery. store is nil without a configuration group.
+func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, store *adminclient.DocumentStore, groupErr error) (wasNeeded bool, err error) {
 	reported := client.GetCluster()
 	if client = client.WithPeerLayouts(ctx); r.options.StartsEmpty {
 		client = backup.AwaitPeerLayouts(ctx, client)
@@ -122,6 +123,9 @@ func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.C
 	}
 	if groupErr != nil {
 		fmt.Fprintf(r.output, "%v.\n\n", groupErr)
+	}
+	if client, err = r.checkMissedMoves(ctx, client, store, plans); err != nil {
+		return true, err
 	}
 	return true, runRecovery(ctx, r.output, client, plans, r.isForced)
 }

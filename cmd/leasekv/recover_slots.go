@@ -1,12 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 )
@@ -25,11 +31,57 @@ func (r recoverCommand) recoverSlots(ctx context.Context, store *adminclient.Doc
 	return reassignSlots(ctx, r.output, store, r.options.StartsEmpty)
 }
 
+// checkMissedMoves sets the Obstacle of each of plans whose shard could serve a slot that has moved. It returns client with the newest
+// document, which store, unless nil, also gets.
+func (r recoverCommand) checkMissedMoves(ctx context.Context, client *adminclient.Client, store *adminclient.DocumentStore, plans []backup.RecoveryPlan) (*adminclient.Client, error) {
+	var seeds []topology.Node
+	for _, plan := range plans {
+		if plan.Obstacle == nil && plan.MayLoseWrites() {
+			seeds = append(seeds, plan.Seed.Node)
+		}
+	}
+	document, obstacles, err := reshard.CheckRecoveredSlots(ctx, client, seeds)
+	for index := range plans {
+		if plan := &plans[index]; plan.Obstacle == nil && !r.options.RemovesUnreachable {
+			plan.Obstacle = obstacles[plan.Shard]
+		}
+	}
+	if err == nil && store != nil {
+		err = store.ObserveDocument(document)
+	}
+	if err != nil || document == nil || document.LastMoveID == 0 || document == client.GetDocument() {
+		return client, err
+	}
+	return client.WithDocument(document)
+}
+
+// findDocumentOfResize also asks the machines that only the operator's cluster file names, if that file records a resize and the
+// document of store records no move. It fails if the resize remains unknown while such a machine does not respond.
+func (r recoverCommand) findDocumentOfResize(ctx context.Context, store *adminclient.DocumentStore) error {
+	isOutdated := func() bool {
+		return r.configured.InitialShardCount != 0 && store.GetClient().GetDocument().LastMoveID == 0
+	}
+	if !isOutdated() || store.ConfirmDocument(ctx) == nil {
+		return nil
+	}
+	client := store.GetClient()
+	document, silentMachines, err := reconciler.SurveyMachines(ctx, client.WithCluster(r.configured.AdoptIncarnation(client.GetDocument().Incarnation)))
+	if err = cmp.Or(err, store.ObserveDocument(document)); err != nil || !isOutdated() || len(silentMachines) == 0 || r.options.RemovesUnreachable {
+		return err
+	}
+	return fmt.Errorf("the cluster file has initial_shard_count, but no responding machine knows of a slot move; nothing was modified: "+
+		"start the machines that do not respond (%s), or add --remove-unreachable if they are permanently down", strings.Join(silentMachines, ", "))
+}
+
 // checkSlotsWithoutGroup returns an error if a shard awaits a reassignment, which needs a configuration group.
-func checkSlotsWithoutGroup(ctx context.Context, client *adminclient.Client) error {
+func (r recoverCommand) checkSlotsWithoutGroup(ctx context.Context, client *adminclient.Client) error {
 	client, _ = client.DiscoverClient(ctx) // A recovery may have changed the members.
+	outdatedShards, err := reshard.FindShardsWithoutTable(ctx, client, r.isForced)
+	if err != nil {
+		return err
+	}
 	for _, shard := range client.GetClusterStatus(ctx).Shards {
-		if leader := shard.FindLeaderMember(); leader != nil && leader.Status.Conditions.AwaitsReassignment {
+		if leader := shard.FindLeaderMember(); slices.Contains(outdatedShards, shard.Shard) || leader != nil && leader.Status.Conditions.AwaitsReassignment {
 			return fmt.Errorf("shard %d has its data, but serves no slot until the slots are reassigned: %w", shard.Shard, adminclient.ErrNoGroup)
 		}
 	}

@@ -79,6 +79,10 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 				store, _ := adminclient.NewDocumentStore(options.Client) // Only a cluster with a document has slot tables.
 				err = reassignSlots(ctx, command.OutOrStdout(), store, false)
 			}
+			if err == nil && len(source.OutdatedSlots) > 0 {
+				return fmt.Errorf("the shards are restored, but not the slots %v: they had moved before the backup, and their former shards serve them from logs "+
+					"that lack the move. To take them from the backup, empty the data directories of those shards, and restore them too", source.OutdatedSlots)
+			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
 				if !restored.isInForce && options.Client.GetDocument() == nil && isWhollyRestored(ctx, options.Client) {

@@ -34,6 +34,8 @@ type span struct {
 	*chain
 	// first is the number of the slots-in, or of the record after the base. last is that of the slots-out, or 0.
 	first, last uint64
+	// enteringID is that of the slots-in, or 0.
+	enteringID kv.MoveID
 }
 
 // lineage is the history of slots that share a base and all later moves.
@@ -41,6 +43,8 @@ type lineage struct {
 	base  *base
 	slots slot.Set
 	spans []span
+	// claims is set by the replay to the part's elements of backup.Backup.Claims.
+	claims []slot.Claim
 	// The slots can be restored from the time of the base to completeTime.
 	completeTime Time
 	// unproven holds the exceptions, in order.
@@ -81,7 +85,7 @@ func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
 			if event.op == kv.OpSlotsOut {
 				c.releases = append(c.releases, release{event, c.completeTime})
 			} else if _, isRepeated := x.activations[event.moveID]; !isRepeated {
-				x.activations[event.moveID] = span{chain: c, first: event.number}
+				x.activations[event.moveID] = span{chain: c, first: event.number, enteringID: event.moveID}
 			}
 		}
 		c.interruptions.addSection(next, c.completeTime)
@@ -135,22 +139,22 @@ func (x *chainIndex) followBase(b *base, slots slot.Set) []lineage {
 	case countRecords(c.start) > countRecords(cursor):
 		l.hasEnded = true
 	default:
-		return x.followSpan(l, span{chain: c, first: countRecords(cursor) + 1}, 0)
+		return x.followSpan(l, span{chain: c, first: countRecords(cursor) + 1})
 	}
 	return []lineage{l}
 }
 
-// followSpan extends l from the start of current, which the move with enteringID has begun.
-func (x *chainIndex) followSpan(l lineage, current span, enteringID kv.MoveID) (lineages []lineage) {
+// followSpan extends l from the start of current.
+func (x *chainIndex) followSpan(l lineage, current span) (lineages []lineage) {
 	for _, out := range current.releases {
-		if out.number < current.first || out.moveID <= enteringID || !l.slots.Intersects(out.slots) {
+		if out.number < current.first || out.moveID <= current.enteringID || !l.slots.Intersects(out.slots) {
 			continue
 		}
 		moved := l
 		moved.slots, l.slots = l.slots.ComputeIntersection(out.slots), l.slots.ComputeDifference(out.slots)
-		moved.spans, moved.completeTime = append(slices.Clip(l.spans), span{current.chain, current.first, out.number}), max(l.completeTime, out.absenceTime)
+		moved.spans, moved.completeTime = append(slices.Clip(l.spans), span{current.chain, current.first, out.number, current.enteringID}), max(l.completeTime, out.absenceTime)
 		if next, isActivated := x.activations[out.moveID]; isActivated {
-			lineages = append(lineages, x.followSpan(moved, next, out.moveID)...)
+			lineages = append(lineages, x.followSpan(moved, next)...)
 		} else {
 			moved.hasEnded, moved.err = current.err != nil, current.err
 			lineages = append(lineages, moved)

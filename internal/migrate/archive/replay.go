@@ -11,6 +11,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -58,6 +59,7 @@ func (s *Selection) replayPart(ctx context.Context, partIndex int, state *kv.Sta
 	if err != nil {
 		return err
 	}
+	part.claims = backup.ListClaims(state.GetSlotStatus(), part.base.shard, part.slots)
 	return cmp.Or(s.replaySpans(ctx, part, state), state.CheckIntegrity())
 }
 
@@ -87,6 +89,9 @@ func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.St
 				return fmt.Errorf("the time %v is ambiguous, because the slots %v moved between leaders whose clocks differ: choose an earlier or later time", s.target, part.slots)
 			case isWholeShard:
 				return state.ReplayFeedRecord(record)
+			}
+			if index > 0 && record.ID.Number == current.first {
+				part.claims = []slot.Claim{{Shard: current.shard, Version: uint64(current.enteringID), Slots: part.slots}}
 			}
 			state.ApplySlotRecord(record, part.slots)
 			return nil
@@ -123,7 +128,14 @@ func (s *Selection) WriteBackup(ctx context.Context, directory string, concurren
 	if err != nil {
 		return nil, err
 	}
-	return backup.AssembleBackup(ctx, directory, manifest, concurrency, s.replayPart)
+	assembled, err := backup.AssembleBackup(ctx, directory, manifest, concurrency, s.replayPart)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range s.parts {
+		assembled.Claims = append(assembled.Claims, part.claims...)
+	}
+	return assembled, nil
 }
 
 // GetStateTime returns the wall time of the records of VisitPart.

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/slotlink"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -26,6 +28,12 @@ func (c *Client) CollectSlotReports(ctx context.Context) ([]adminapi.SlotReport,
 		}
 		return err
 	})
+}
+
+// HasBegunMove reports whether one of reports shows a move or a reassignment. Every shard has had a slot table before that,
+// so the log of one that has none is outdated, unless the shard is starting.
+func HasBegunMove(reports []adminapi.SlotReport) bool {
+	return slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return report.HighestID > configuration.AdoptionID })
 }
 
 // GetSlotReport implements slotlink.Client.

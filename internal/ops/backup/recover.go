@@ -189,6 +189,9 @@ func (p *RecoveryPlan) listUnreachable() []Member {
 	return filterMembers(p.Members, func(member *Member) bool { return member.Err != nil })
 }
 
+// MayLoseWrites reports whether the log of Seed may lack a committed entry.
+func (p *RecoveryPlan) MayLoseWrites() bool { return p.assessLoss(nil).isPossible() }
+
 // DescribeConsequences says what the plan keeps and what it may lose, one statement a line.
 func (p *RecoveryPlan) DescribeConsequences() []string {
 	seed := p.Seed.Inventory.Status

@@ -33,9 +33,9 @@ func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.
 }
 
 // readDisabledSlots is readSlots with a slot table, in which slots await a reassignment. Another shard may serve them.
-func (b *Backup) readDisabledSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
+func (b *Backup) readDisabledSlots(ctx context.Context, slots slot.Set, claims []slot.Claim, consume func(io.Reader) error) error {
 	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error {
-		state.DisableRestoredSlots(slots)
+		state.DisableRestoredSlots(slots, claims)
 		return streamState(state, logTime, consume)
 	})
 }

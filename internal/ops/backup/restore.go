@@ -94,7 +94,7 @@ func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, sha
 	if err := b.chooseHistories(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
-	if err := selectRestoredSlots(ctx, options.Client, shards, targets); err != nil {
+	if err := b.selectRestoredSlots(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
 	b.NeedsReassignment = targets[shards[0]].needsSlotTable
@@ -159,6 +159,8 @@ type restoreTarget struct {
 	history        raft.History
 	slots          slot.Set
 	needsSlotTable bool
+	// claims is Backup.Claims if the backup is of the same incarnation, whose versions alone are comparable.
+	claims []slot.Claim
 	// isWritten is true if a client's write has reached a member before its fence.
 	isWritten bool
 }
@@ -273,7 +275,9 @@ func (b *Backup) seedShard(ctx context.Context, options Options, target restoreT
 	seed := *target.layout.FindNode(selectRestoreSeed(target.members, target.layout))
 	readSlots := b.readSlots
 	if target.needsSlotTable {
-		readSlots = b.readDisabledSlots
+		readSlots = func(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
+			return b.readDisabledSlots(ctx, slots, target.claims, consume)
+		}
 	}
 	err := readSlots(ctx, target.slots, func(input io.Reader) error {
 		start := adminapi.EpochStart{Epoch: target.epoch.number, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}

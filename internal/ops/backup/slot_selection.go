@@ -115,8 +115,8 @@ func (c *clusterCopy) completeManifest(ctx context.Context, selected []slot.Set)
 }
 
 // selectRestoredSlots sets the slots of each of targets. In a cluster with slot tables, the first of shards also gets those
-// of which no other shard has a copy, as after a move that the configuration has not recorded.
-func selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
+// of which no other shard has a copy, or an older one than the backup of shards, as after a move that the configuration has not recorded.
+func (b *Backup) selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
 	slotMap, document := client.GetCluster().BuildSlotMap(), client.GetDocument()
 	hasDocument := document != nil && document.Incarnation == targets[shards[0]].history.Origin
 	needsSlotTable := hasDocument && document.LastMoveID > 0
@@ -129,21 +129,70 @@ func selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards
 	if needsSlotTable && !hasDocument {
 		return fmt.Errorf("slots have moved, so a restored shard needs a reassignment; nothing was modified: %w", adminclient.ErrNoGroup)
 	}
-	for _, shard := range shards {
-		targets[shard].slots, targets[shard].needsSlotTable = slotMap.GetSlots(shard), needsSlotTable
+	var claims []slot.Claim
+	if b.Manifest.ClusterID == client.GetCluster().ID && b.Manifest.Origin == targets[shards[0]].history.Origin {
+		claims = b.Claims
 	}
+	for _, shard := range shards {
+		targets[shard].slots, targets[shard].needsSlotTable, targets[shard].claims = slotMap.GetSlots(shard), needsSlotTable, claims
+	}
+	b.OutdatedSlots = b.findOutdatedSlots(ctx, client, shards, reports, claims)
 	if !needsSlotTable {
 		return nil
 	}
 	excluded := slot.NewFullSet().ComputeDifference(targets[shards[0]].slots)
 	orphaned := excluded
 	for shard, report := range reports {
-		if len(report.Runs) == 0 || slices.Contains(shards, shard) {
-			orphaned = orphaned.ComputeDifference(slotMap.GetSlots(shard))
-		} else {
-			orphaned = orphaned.ComputeDifference(report.ListSlots(kv.SlotServed, kv.SlotReleased, kv.SlotDisabled))
+		switch recorded := slotMap.GetSlots(shard); {
+		case slices.Contains(shards, shard) || !report.IsLeader && len(report.Runs) == 0 || servesWithoutTable(client, shard, report):
+			orphaned = orphaned.ComputeDifference(recorded)
+		case len(report.Runs) == 0:
+			orphaned = orphaned.ComputeDifference(subtractNewerSlots(recorded, 0, claims, shards))
+		default:
+			orphaned = orphaned.ComputeDifference(report.ListSlots(kv.SlotServed))
+			for _, run := range report.Runs {
+				if run.State == kv.SlotReleased || run.State == kv.SlotDisabled {
+					orphaned = orphaned.ComputeDifference(subtractNewerSlots(slot.Set{run.Range}, run.Version, claims, shards))
+				}
+			}
 		}
 	}
 	targets[shards[0]].slots = slot.NewFullSet().ComputeDifference(excluded.ComputeDifference(orphaned))
 	return nil
+}
+
+// subtractNewerSlots returns slots without those that one of shards claims under a higher version than version.
+func subtractNewerSlots(slots slot.Set, version kv.MoveID, claims []slot.Claim, shards []int) slot.Set {
+	for _, claim := range claims {
+		if claim.Version > uint64(version) && slices.Contains(shards, claim.Shard) {
+			slots = slots.ComputeDifference(claim.Slots)
+		}
+	}
+	return slots
+}
+
+// servesWithoutTable reports whether shard serves its initial slots, because neither its log nor the document knows of a move.
+func servesWithoutTable(client *adminclient.Client, shard int, report adminapi.SlotReport) bool {
+	versions := client.GetCluster().SlotVersions
+	return report.IsLeader && len(report.Runs) == 0 && (shard >= len(versions) || versions[shard] == 0)
+}
+
+// findOutdatedSlots returns Backup.OutdatedSlots. There are some only if every machine that knew of a move has been lost.
+func (b *Backup) findOutdatedSlots(ctx context.Context, client *adminclient.Client, shards []int, reports []adminapi.SlotReport, claims []slot.Claim) slot.Set {
+	remaining, slotMap := slot.NewFullSet(), client.GetCluster().BuildSlotMap()
+	for shard, report := range reports {
+		if len(claims) == 0 || slices.Contains(shards, shard) || !servesWithoutTable(client, shard, report) {
+			continue
+		}
+		leader := client.GetShardStatus(ctx, shard).FindLeaderMember()
+		if leader != nil && leader.Status.Replica.GetHistory().BackupSource == b.Manifest.computeSourceID() {
+			continue // An earlier restore has loaded these slots.
+		}
+		for _, claim := range claims {
+			if claim.Shard != shard {
+				remaining = remaining.ComputeDifference(claim.Slots.ComputeIntersection(slotMap.GetSlots(shard)))
+			}
+		}
+	}
+	return slot.NewFullSet().ComputeDifference(remaining)
 }

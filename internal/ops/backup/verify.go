@@ -21,7 +21,11 @@ type Backup struct {
 	Manifest  *Manifest
 	// NeedsReassignment is set by RestoreShards if the restored shards serve nothing until their slots are reassigned.
 	NeedsReassignment bool
-	slotMap           *slot.Map
+	// Claims state which shard has served each slot of the backup, and under which version. They omit the files without a slot table.
+	Claims []slot.Claim
+	// OutdatedSlots is set by RestoreShards. Other shards serve these slots from logs that precede the backup's copy.
+	OutdatedSlots slot.Set
+	slotMap       *slot.Map
 }
 
 // OpenBackup verifies every byte of the backup in directory, and decodes every record.
@@ -37,7 +41,44 @@ func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 	if err := runForShards(ctx, slot.ListShards(len(manifest.Shards)), runtime.GOMAXPROCS(0), b.verifyShard); err != nil {
 		return nil, err
 	}
+	for shard := range manifest.Shards {
+		if slots := b.slotMap.GetSlots(shard); manifest.statesSlots() && len(slots) > 0 {
+			table, err := readSlotTable(getShardPath(directory, shard))
+			if err != nil {
+				return nil, err
+			}
+			b.Claims = append(b.Claims, ListClaims(table, shard, slots)...)
+		}
+	}
 	return b, nil
+}
+
+// readSlotTable returns the zero value if the shard file at path has no slot table.
+func readSlotTable(path string) (kv.SlotStatus, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return kv.SlotStatus{}, err
+	}
+	defer file.Close()
+	reader, err := shardfile.NewReader(file)
+	if err != nil {
+		return kv.SlotStatus{}, err
+	}
+	chunk, err := reader.ReadChunk()
+	if err != nil {
+		return kv.SlotStatus{}, err
+	}
+	return kv.FindSnapshotSlots(chunk)
+}
+
+// ListClaims returns the elements of Backup.Claims for slots, which shard serves with table.
+func ListClaims(table kv.SlotStatus, shard int, slots slot.Set) (claims []slot.Claim) {
+	for _, run := range table.Runs {
+		if common := slots.ComputeIntersection(slot.Set{run.Range}); len(common) > 0 {
+			claims = append(claims, slot.Claim{Shard: shard, Version: uint64(run.Version), Slots: common})
+		}
+	}
+	return claims
 }
 
 func (b *Backup) verifyShard(ctx context.Context, shard int) error {

@@ -85,3 +85,22 @@ func RecordLayouts(ctx context.Context, store *adminclient.DocumentStore) error 
 		return nil
 	})
 }
+
+// SurveyMachines returns the newest document of the responding nodes, if any, and the machines that may hold a newer one
+// because they do not respond. Nodes without a supervisor have no configuration group, so no machine counts beside those.
+func SurveyMachines(ctx context.Context, client *adminclient.Client) (document *configuration.Document, silentMachines []string, err error) {
+	s, err := surveyNodes(ctx, client)
+	if err != nil {
+		return nil, nil, err
+	}
+	hasResponded, isSupervised := map[string]bool{}, false
+	for node, response := range s.responses {
+		hasResponded[node.Machine], isSupervised = true, isSupervised || response.HasCache
+	}
+	for _, node := range s.client.GetCluster().Nodes {
+		if isSupervised && !node.IsLearner && !hasResponded[node.Machine] && !slices.Contains(silentMachines, node.Machine) {
+			silentMachines = append(silentMachines, node.Machine)
+		}
+	}
+	return s.client.GetDocument(), silentMachines, nil
+}

@@ -32,9 +32,10 @@ func FindReassignmentCause(ctx context.Context, store *adminclient.DocumentStore
 	document := store.GetClient().GetDocument()
 	reports, _ := store.GetClient().CollectSlotReports(ctx)
 	isSettled := isConfirmed && document.FindSlotPlan() == nil && store.ConfirmDocument(ctx) == nil && store.GetClient().GetDocument().LastPlanID == document.LastPlanID
+	needsSlotTables := isSettled && adminclient.HasBegunMove(reports)
 	for shard, report := range reports {
 		switch recorded := document.Shards[shard]; {
-		case !report.IsLeader || len(report.Runs) == 0 && recorded.SlotVersion == 0:
+		case !report.IsLeader || len(report.Runs) == 0 && recorded.SlotVersion == 0 && !needsSlotTables:
 		case len(report.Runs) == 0 || len(report.ListSlots(kv.SlotDisabled)) > 0:
 			return fmt.Sprintf("shard %d has a new epoch, and serves no slot", shard)
 		case report.Move.Phase == kv.PhaseFenced || isSettled && report.Move.Phase != kv.PhaseIdle:
@@ -110,9 +111,9 @@ func planReassignment(ctx context.Context, store *adminclient.DocumentStore, sta
 	shards := slices.DeleteFunc(slot.ListShards(len(reports)), client.GetCluster().IsShardStarting)
 	for index := 0; err == nil && index < len(shards); index++ {
 		shard := shards[index]
-		participant := mover.Participant{Shard: client.ConnectShard(ctx, shard), Epoch: reports[shard].Term.GetEpoch()}
+		participant := mover.Participant{Shard: client.ConnectShard(ctx, shard), Epoch: reports[shard].Term.GetEpoch(), RecordedSlots: client.GetDocument().Shards[shard].Slots}
 		if startsEmpty {
-			participant.EmptySlots = client.GetDocument().Shards[shard].Slots
+			participant.EmptySlots = participant.RecordedSlots
 		}
 		if len(reports[shard].Runs) == 0 {
 			participant.RestoredSlots, err = findSlotsWithoutTable(ctx, client, shard)
@@ -141,7 +142,7 @@ func findSlotsWithoutTable(ctx context.Context, client *adminclient.Client, shar
 		return nil, fmt.Errorf("shard %d has no leader", shard)
 	}
 	isEmpty := leader.Status.Replica.KeyCount == 0 && leader.Status.Replica.RequestIDCount == 0
-	if shard >= initialCount || isEmpty && client.GetDocument().Shards[shard].SlotVersion > 0 {
+	if shard >= initialCount || isEmpty && isSlotTableRecorded(client.GetDocument(), shard) {
 		return nil, nil
 	}
 	return slot.NewEvenMap(initialCount).GetSlots(shard), nil

@@ -127,10 +127,15 @@ func (s *State) beginSlotEpoch(epoch raft.Epoch) {
 	s.sealSlotTable()
 }
 
-// DisableRestoredSlots gives a State that AddRecord has filled a slot table, in which slots await StepAssign and rank last.
-func (s *State) DisableRestoredSlots(slots slot.Set) {
+// DisableRestoredSlots gives a State that AddRecord has filled a slot table, in which slots await StepAssign.
+// Each has the version of its claim in claims, or else 0.
+func (s *State) DisableRestoredSlots(slots slot.Set, claims []slot.Claim) {
 	s.slots = newSlotTable(0)
 	s.slots.setSlots(slots, SlotDisabled, 0)
+	for _, claim := range claims {
+		s.slots.setSlots(claim.Slots.ComputeIntersection(slots), SlotDisabled, MoveID(claim.Version))
+		s.slots.HighestID = max(s.slots.HighestID, MoveID(claim.Version))
+	}
 	s.sealSlotTable()
 }
 

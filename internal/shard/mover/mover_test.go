@@ -146,6 +146,28 @@ func TestRestoredCopyRanksLastAndMissingSlotsNeedConsent(t *testing.T) {
 	require.Equal(t, lowerHalf, owner.listServedSlots())
 }
 
+func TestRestoredCopyIsSelectedOnlyWithAHigherVersion(t *testing.T) {
+	const recoveredVersion = 3
+	for _, restoredVersion := range []uint64{0, recoveredVersion - 1, recoveredVersion, recoveredVersion + 1} {
+		for restoredIndex := range 2 {
+			shards, plan := []*localShard{newLocalShard(t), newLocalShard(t)}, Reassignment{ID: 9}
+			for index, shard := range shards {
+				participant, claim := Participant{Shard: shard}, slot.Claim{Version: recoveredVersion, Slots: slot.NewFullSet()}
+				if index == restoredIndex {
+					participant.RecordedSlots, claim.Version = claim.Slots, restoredVersion
+				}
+				shard.state.DisableRestoredSlots(claim.Slots, []slot.Claim{claim})
+				plan.Participants = append(plan.Participants, participant)
+			}
+			for isComplete, err := false, error(nil); !isComplete; {
+				isComplete, err = plan.AdvanceReassignment()
+				require.NoError(t, err)
+			}
+			require.Equal(t, restoredVersion > recoveredVersion, len(shards[restoredIndex].listServedSlots()) > 0, "version %d at index %d", restoredVersion, restoredIndex)
+		}
+	}
+}
+
 func TestPaceFollowsCongestionWithinItsBounds(t *testing.T) {
 	var p pacer
 	for range 1000 {

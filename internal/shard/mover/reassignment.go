@@ -23,8 +23,11 @@ type Participant struct {
 	Shard Shard
 	// Epoch is the one that the shard had when the ID was drawn.
 	Epoch raft.Epoch
-	// RestoredSlots are those of the shard's data if that has no slot table, as after a restore. Such copies rank last.
+	// RestoredSlots are those of the shard's data if that has no slot table. Such copies have version 0.
 	RestoredSlots slot.Set
+	// RecordedSlots are those that the configuration gives the shard. A version has one owner, so if another shard has a copy with
+	// the same version, that is the former owner's own, and this shard's comes from a backup of it. The former owner's is selected.
+	RecordedSlots slot.Set
 	// EmptySlots start empty on this shard if no shard has a copy. Only the operator may accept that loss.
 	EmptySlots slot.Set
 }
@@ -86,8 +89,10 @@ func (r *Reassignment) rankCopy(shardIndex, number int, run kv.SlotRun) uint64 {
 		return math.MaxUint64
 	case run.State == kv.SlotDisabled && defect.Move == defect.AssignIgnoresVersion:
 		return restoredRank
+	case run.State == kv.SlotDisabled && r.Participants[shardIndex].RecordedSlots.Contains(number):
+		return restoredRank + 2*uint64(run.Version)
 	case run.State == kv.SlotDisabled:
-		return restoredRank + uint64(run.Version)
+		return restoredRank + 2*uint64(run.Version) + 1
 	case r.Participants[shardIndex].EmptySlots.Contains(number):
 		return emptyRank
 	}

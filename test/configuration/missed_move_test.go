@@ -1,0 +1,163 @@
+package configuration
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+)
+
+// Shard 0 runs on firstMachines, and shard 1 on secondMachines.
+var secondMachines = []string{"m4", "m5", "m6"}
+
+const (
+	// movedKey has slot 3300, keptKey is also of shard 0, and otherKey is of shard 1.
+	movedKey, keptKey, otherKey = "b", "c", "a"
+	movedSlots                  = "0-4000"
+)
+
+// missedMove is a stopped cluster in which m1 has missed a move of movedSlots to shard 1. Each key was 1 before that, and is 2 in the backup.
+type missedMove struct {
+	*cluster
+	gatewayAddress string
+}
+
+func startSixMachines(t *testing.T) missedMove {
+	c := startMachines(t, "--shards=2", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 24)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
+	c.startMachines(secondMachines...)
+	c.requireSuccess("init")
+	m := missedMove{c, c.getGatewayAddress("m4")}
+	m.setKeys("1")
+	client := c.getClient()
+	testcluster.WaitForValue(t, "2", func() string {
+		status, _ := client.GetStatus(t.Context(), client.GetCluster().GetMachineNodes("m1")[0])
+		return fmt.Sprint(status.Replica.KeyCount)
+	})
+	return m
+}
+
+func (m missedMove) setKeys(value string) {
+	for _, key := range []string{movedKey, keptKey, otherKey} {
+		m.waitForReply("OK", m.gatewayAddress, "", "SET", key, value)
+	}
+}
+
+func (m missedMove) moveWithoutFirstMachine() {
+	m.stopMachines("m1")
+	m.waitForGroupLeader()
+	m.setKeys("1") // It waits for the leaders.
+	m.requireSuccess("shard", "move", "--slots", movedSlots, "--to=1")
+	m.setKeys("2")
+	m.requireSuccess("backup", "--output", m.getPath("backup"))
+	m.stopMachines(slices.Concat(firstMachines[1:], secondMachines)...)
+}
+
+func (m missedMove) startAllMachines() {
+	m.startMachines(slices.Concat(firstMachines, secondMachines)...)
+}
+
+// removeShardNodes deletes the directories of the shards' nodes, whose IDs are the numbers of their machines.
+func (m missedMove) removeShardNodes(names ...string) {
+	for _, name := range names {
+		m.removePath("node-"+name[1:], name)
+	}
+}
+
+func (m missedMove) waitForRecoveryPlan() {
+	m.waitForOutput("The new epoch continues the log of node 1 ", "recover", "--shard=0")
+}
+
+func (m missedMove) requireValue(key, expected string) {
+	m.t.Helper()
+	testcluster.WaitForValue(m.t, expected, func() string { return m.sendCommand(m.gatewayAddress, "", "GET", key) })
+}
+
+// TestEveryRecoveryServesTheNewestCopyOfAMovedSlot continues shard 0 from the log of m1.
+func TestEveryRecoveryServesTheNewestCopyOfAMovedSlot(t *testing.T) {
+	t.Parallel()
+	recoverBesideSilentMachines := func(m missedMove) {
+		m.removePath("", "m2", "m3")
+		m.startMachines(firstMachines...)
+		m.waitForRecoveryPlan()
+		for _, command := range [][]string{{"recover", "--force"}, {"recover", "--force", "--shard=0"}} {
+			require.Contains(m.t, m.requireFailure(command...), "(m4, m5, m6) may know of a slot move")
+		}
+		m.startMachines(secondMachines...)
+		m.waitForOutput("reassigned the slots", "recover", "--force")
+	}
+	loseAllOtherLogs := func(m missedMove) {
+		m.removeShardNodes("m2", "m3", "m4", "m5", "m6")
+		m.startAllMachines()
+		m.waitForRecoveryPlan()
+		m.waitForGroupLeader()
+	}
+	recoverAndRestore := func(m missedMove) {
+		loseAllOtherLogs(m)
+		require.Contains(m.t, m.requireFailure("recover", "--force"), "shard 0 serves in epoch")
+		m.requireSuccess("restore", "--shard=1", "--input", m.getPath("backup"))
+	}
+	for name, procedure := range map[string]struct {
+		hasEarlierMove bool
+		runRecovery    func(missedMove)
+	}{
+		"recover beside silent machines":          {runRecovery: recoverBesideSilentMachines},
+		"recover and restore":                     {runRecovery: recoverAndRestore},
+		"recover and restore after a second move": {hasEarlierMove: true, runRecovery: recoverAndRestore},
+		"restore and recover": {runRecovery: func(m missedMove) {
+			loseAllOtherLogs(m)
+			require.Contains(m.t, m.requireFailure("restore", "--shard=1", "--input", m.getPath("backup")), "until the slots are reassigned")
+			m.requireSuccess("recover", "--force")
+		}},
+		"recover and adopt": {runRecovery: func(m missedMove) {
+			m.removeShardNodes("m2", "m3")
+			m.removePath("configuration", slices.Concat(firstMachines, secondMachines)...)
+			m.startAllMachines()
+			m.waitForRecoveryPlan()
+			m.requireValue(otherKey, "2")
+			require.Contains(m.t, m.requireFailure("recover", "--force"), "shard 0 has its data, but serves no slot")
+			require.Contains(m.t, m.requireSuccess("adopt"), "reassigned the slots")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startSixMachines(t)
+			if procedure.hasEarlierMove {
+				m.requireSuccess("shard", "move", "--slots=4500", "--to=1")
+			}
+			m.moveWithoutFirstMachine()
+			procedure.runRecovery(m)
+			m.requireValue(movedKey, "2")
+			m.requireValue(keptKey, "1")
+			m.requireValue(otherKey, "2")
+
+			testcluster.WaitForValue(t, "", func() string { return m.sendCommand(m.gatewayAddress, "", "DEL", movedKey) })
+			m.requireValue(movedKey, "")
+			m.requireSuccess("shard", "move", "--slots", movedSlots, "--to=0")
+			m.requireValue(movedKey, "")
+		})
+	}
+}
+
+func TestRestoreNamesTheSlotsWhoseMoveOnlyTheBackupRecords(t *testing.T) {
+	m := startSixMachines(t)
+	m.moveWithoutFirstMachine()
+	m.removePath("", slices.Concat(firstMachines[1:], secondMachines)...)
+	m.startAllMachines()
+	m.waitForRecoveryPlan()
+	m.waitForOutput("shard 0 serves in epoch", "recover", "--force")
+	require.Contains(t, m.requireFailure("restore", "--shard=1", "--input", m.getPath("backup")), "but not the slots "+movedSlots)
+	m.requireValue(otherKey, "2")
+}
+
+func TestServingShardProvesThatNoSlotHasMoved(t *testing.T) {
+	m := startSixMachines(t)
+	m.stopMachines("m6")
+	m.removePath("", "m2", "m3")
+	m.startMachines("m2", "m3")
+	m.waitForRecoveryPlan()
+	m.requireValue(otherKey, "1")
+	require.Contains(t, m.requireSuccess("recover", "--force", "--shard=0"), "shard 0 serves in epoch")
+	m.requireValue(movedKey, "1")
+}
