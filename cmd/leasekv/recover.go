@@ -94,6 +94,12 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 	if r.isForced && groupErr == nil && store.ConfirmDocument(ctx) == nil {
 		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
 	}
+	if hasSlotTables && wasNeeded && r.isForced {
+		// The reassignment may fail, and the document may be one from before the moves.
+		if _, tableErr := reshard.FindShardsWithoutTable(ctx, store.GetClient(), true); tableErr != nil {
+			return errors.Join(err, tableErr)
+		}
+	}
 	switch {
 	case !hasSlotTables && store.GetClient().GetDocument().LastMoveID == 0:
 	case err == nil:

@@ -51,9 +51,10 @@ func surveyShards(ctx context.Context, client *adminclient.Client, document *con
 	if err != nil {
 		return s, err
 	}
+	hasBegunMove := adminclient.HasBegunMove(reports)
 	for shard, report := range reports {
 		recorded, served := document.Shards[shard], report.ListSlots(kv.SlotServed)
-		if len(report.Runs) == 0 && recorded.SlotVersion == 0 {
+		if len(report.Runs) == 0 && recorded.SlotVersion == 0 && (!hasBegunMove || recorded.IsStarting()) {
 			continue
 		}
 		if report.Move.Phase != kv.PhaseIdle {
