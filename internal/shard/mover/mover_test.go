@@ -159,7 +159,8 @@ func TestRestoredCopyIsSelectedOnlyWithAHigherVersion(t *testing.T) {
 				shard.state.DisableRestoredSlots(claim.Slots, []slot.Claim{claim})
 				plan.Participants = append(plan.Participants, participant)
 			}
-			for isComplete, err := false, error(nil); !isComplete; {
+			for isComplete := false; !isComplete; {
+				var err error
 				isComplete, err = plan.AdvanceReassignment()
 				require.NoError(t, err)
 			}
