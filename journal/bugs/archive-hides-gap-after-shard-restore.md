@@ -15,6 +15,6 @@ They state no epoch, so their chain continues across the restore. But the first 
 The reader therefore refuses the times between two complete reads over 2 s apart, unless a later segment has a record of that chain. A feed that was empty has no history to compare, so its interruption stays refused.
 
 Tests: `TestArchiveOfRelease040RefusesTheTimesThatAShardRestoreMayHaveDropped`, `TestLaterRecordOfRelease040ProvesThatAnInterruptionHasNoGap`. With a cluster and an archiver of 0.4.0, the tester's export was wrong before, and refused in 3 of 3 runs.
-Cost: Without any restore, the times in which such an archiver was stopped are refused until each shard's next write is archived.
+Cost: Without any restore, the times in which such an archiver or a shard was stopped are refused until each shard's next write, or [its first epoch](archive-refuses-interruption-of-idle-shard.md), is archived.
 
 Open: A restore waits one `election_timeout`, so only a setting below 2 s, as in the test profile `fixed-1s`, lets it fit between two reads. Ordinary reads are a second apart, so their headers are then the same.

@@ -49,7 +49,7 @@ func (c *Cluster) IsShardStarting(shard int) bool {
 func (c *Cluster) CheckNotResized() error {
 	if c.GetInitialShardCount() != c.ShardCount {
 		return fmt.Errorf("the cluster file is that of a cluster that was resized from %d to %d shards: delete its key initial_shard_count, "+
-			"and start every machine with that file", c.InitialShardCount, c.ShardCount)
+			"and start every machine with that file on an empty data directory", c.InitialShardCount, c.ShardCount)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func (a *Archive) readObject(ctx context.Context, name string, consume func(*hea
 	}
 	input, err := a.Store.OpenObject(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, openError{err}
 	}
 	defer input.Close()
 	h, stored, err := readHeader(input)
@@ -119,3 +119,8 @@ func (e *missingError) Error() string {
 }
 
 func (*missingError) Is(target error) bool { return target == fs.ErrNotExist }
+
+// openError is a failure of the store, which says nothing about the content of the object.
+type openError struct{ error }
+
+func (e openError) Unwrap() error { return e.error }

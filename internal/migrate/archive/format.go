@@ -91,6 +91,8 @@ type section struct {
 	arrivalNumber uint64
 	// epochKey changes with each restore and recover. It is 0 if no node has reported it.
 	epochKey uint64
+	// hasKeyOfInit is true if epochKey shows that the shard was never restored or recovered. readHeader derives it.
+	hasKeyOfInit bool
 	// The shard had reached logTime at replyTime, by the writer's clock. Both may be 0.
 	logTime   raft.LogTime
 	replyTime Time
@@ -148,6 +150,13 @@ var headerFields = wire.TaggedFields[header]{
 	wire.NewUintField(9, slot.Count, func(h *header) *int { return &h.shardCount }),
 	wire.NewRepeatedField(10, func(h *header) *slot.Set { return &h.slots }, rangeFields),
 	wire.NewBoolField(11, func(h *header) *bool { return &h.describesMoves }),
+}
+
+func (h *header) markKeysOfInit() {
+	for index := range h.sections {
+		part := &h.sections[index]
+		part.hasKeyOfInit = part.epochKey == kv.ComputeEpochKey(raft.History{Origin: h.Origin}, 0, part.shard)
+	}
 }
 
 func (h *header) checkSource(expected Source) error {

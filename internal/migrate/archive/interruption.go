@@ -30,7 +30,9 @@ func (i *interruptions) addSection(next *section, previousTime Time) {
 	if previousTime == 0 {
 		i.hasFirstEpoch = next.epochKey != 0
 	}
-	if next.completeTime-previousTime > maxReadInterval && (!hasEpoch || !i.hasEpoch) {
+	if hasEpoch && next.hasKeyOfInit {
+		i.periods, i.permanentCount = nil, 0
+	} else if next.completeTime-previousTime > maxReadInterval && (!hasEpoch || !i.hasEpoch) {
 		if i.periods = append(i.periods, Interval{previousTime + 1, next.completeTime - 1}); next.start == kv.FeedBeginning {
 			i.permanentCount = len(i.periods)
 		}

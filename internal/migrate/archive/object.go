@@ -91,6 +91,7 @@ func readHeader(input io.Reader) (*header, io.Reader, error) {
 	}
 	h, reader := &header{}, wire.NewReader(fields)
 	headerFields.ReadFields(&reader, h)
+	h.markKeysOfInit()
 	return h, input, reader.Finish()
 }
 

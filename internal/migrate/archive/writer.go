@@ -100,7 +100,9 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 		return w, err
 	}
 	last, err := a.readObject(ctx, lastName, a.verifyPayload)
-	switch {
+	switch _, isOpenError := errors.AsType[openError](err); {
+	case isOpenError:
+		return nil, fmt.Errorf("cannot continue the archive: %w", err)
 	case err != nil:
 		return nil, fmt.Errorf("cannot continue the archive: %w; if that object is damaged, delete it", err)
 	case last.Source != source:
@@ -222,8 +224,8 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 		pending.absentTime = Time(batch.CompleteTime.UnixMilli())
 	default:
 		pending.completeTime = Time(batch.CompleteTime.UnixMilli())
-		if batch.Raw.LogTime > 0 {
-			pending.logTime, pending.replyTime = raft.LogTime(batch.Raw.LogTime), Time(batch.Raw.ReplyTime.UnixMilli())
+		if batch.Raw.EpochKey != 0 { // The log time of a shard without writes is 0, which would stand for a read of release 0.4.0.
+			pending.logTime, pending.replyTime = raft.LogTime(max(batch.Raw.LogTime, 1)), Time(batch.Raw.ReplyTime.UnixMilli())
 		}
 	}
 	return nil

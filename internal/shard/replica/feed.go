@@ -3,9 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -77,7 +74,5 @@ func (r *Replica) appendStamp(data []byte, capacity int64) []byte {
 
 // ComputeEpochKey returns kv.Stamp.EpochKey.
 func (r *Replica) ComputeEpochKey() uint64 {
-	history := r.GetHistory()
-	key := wire.AppendUint(wire.AppendUint(make([]byte, 0, 64), history.Origin), history.EpochID)
-	return xxhash.Sum64(wire.AppendUint(wire.AppendUint(key, r.core.GetTerm().GetEpoch()), r.options.Shard))
+	return kv.ComputeEpochKey(r.GetHistory(), r.core.GetTerm().GetEpoch(), r.options.Shard)
 }
