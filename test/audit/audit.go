@@ -83,9 +83,6 @@ func runPart(ctx context.Context, o options, result *report, logf func(string, .
 			logf("[%.3fs] %s", getInstant().Seconds(), fmt.Sprintf(format, arguments...))
 		},
 	}
-	if o.profile == "fast" {
-		a.resumeTimeoutCount *= 10 // After a restart, its election timeout is that of the default profile.
-	}
 	if o.readMode == quorumReadMode {
 		a.effectiveLease = 0
 	}

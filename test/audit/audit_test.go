@@ -22,11 +22,10 @@ func TestShortAuditOfMachinesPasses(t *testing.T) {
 	requireAuditPass(t, o)
 }
 
-// With this profile, the audit's own limit of P5 is 20 s.
 func TestShortAuditOfTheFastProfilePasses(t *testing.T) {
 	o := getShortOptions(t)
 	o.part, o.shardCount, o.scenario = machinesPart, 1, "pause-leaders,services,cut-zone"
-	o.profile, o.resumeTimeoutCount = "fast", defaultOptions.resumeTimeoutCount
+	o.profile = "fast"
 	requireAuditPass(t, o)
 }
 
@@ -36,7 +35,9 @@ func TestTimeLimitOfResumption(t *testing.T) {
 	}
 	o := getShortOptions(t)
 	o.resumeTimeoutCount = defaultOptions.resumeTimeoutCount
-	requireAuditPass(t, o)
+	t.Run("fixed-1s", func(t *testing.T) { requireAuditPass(t, o) })
+	o.profile, o.part, o.scenario = "fast", machinesPart, "pause-zone,cut-zone"
+	t.Run("fast", func(t *testing.T) { requireAuditPass(t, o) })
 }
 
 func requireAuditPass(t *testing.T, o options) {

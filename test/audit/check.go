@@ -212,8 +212,12 @@ func checkGaps(record *shardRecord, description string, answerTimes []instant, e
 	gapStart := load.start
 	for _, period := range excused {
 		gap := period.start - gapStart
-		if gap > limit {
-			result.addViolation(promiseResumption, "shard %d: %s for %v from %v; the limit is %v", record.index, description, gap, gapStart, limit)
+		gapLimit := limit
+		if slices.ContainsFunc(record.longPromises, func(s span) bool { return s.start <= gapStart+limit && gapStart <= s.end }) {
+			gapLimit = max(limit, 2*maxAdaptiveTimeout)
+		}
+		if gap > gapLimit {
+			result.addViolation(promiseResumption, "shard %d: %s for %v from %v; the limit is %v", record.index, description, gap, gapStart, gapLimit)
 		}
 		longestGap, gapStart = max(longestGap, gap), max(gapStart, period.end)
 	}

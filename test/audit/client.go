@@ -60,6 +60,16 @@ func classifyError(err error, isWrite bool) (class string, isRetryable bool) {
 	return class, slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, class) || isWrite && (class == "UNCERTAIN" || class == memoryErrorClass)
 }
 
+// checkMemoryError reports OOM from a cluster whose memory limit has always exceeded its data.
+func checkMemoryError(reply *redis.Cmd, result *report) {
+	if reply.Err() == nil || result.hasLoweredMemoryLimit.Load() {
+		return
+	}
+	if class, _ := classifyError(reply.Err(), false); class == memoryErrorClass {
+		result.addViolation(promiseCommands, "at %v: expected no OOM below the memory limit, actual %.200v", getInstant(), reply)
+	}
+}
+
 func isRetryableReply(reply *redis.Cmd) bool {
 	if reply.Err() == nil {
 		return false
@@ -101,7 +111,7 @@ func (a *audit) resolveRequests(ctx context.Context, s sender, requests [][]any,
 		var retryRequests [][]any
 		var lastErr error
 		for i, reply := range s.sendPipeline(ctx, requests) {
-			if isRetryableReply(reply) {
+			if checkMemoryError(reply, a.report); isRetryableReply(reply) {
 				class, _ := classifyError(reply.Err(), false)
 				a.report.countError(fmt.Sprintf("%s resent after %s", s.path, class))
 				retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), reply.Err()

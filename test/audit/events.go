@@ -31,6 +31,9 @@ var events = []scenario{
 	{"random", func(g *group) { g.runWithRandomFaults(func() { g.sleepTimeouts(2); sleepFor(g.ctx, 5*time.Second) }) }},
 }
 
+// eventsWithoutRestarts restart no node.
+var eventsWithoutRestarts = []string{"pause-leaders", "bursts", "services", "pause-zone", "cut-zone"}
+
 // runEvents runs each selected event once, and then random ones until the duration has passed.
 func (a *audit) runEvents(ctx context.Context) error {
 	selected := selectScenarios(events, a.scenario)
@@ -51,9 +54,15 @@ func (a *audit) runEvents(ctx context.Context) error {
 
 func (a *audit) runEvent(ctx context.Context, event scenario) error {
 	a.logf("event %s", event.name)
-	g := a.newGroup(ctx, nil)
+	g, start := a.newGroup(ctx, nil), getInstant()
 	event.run(g)
-	if g.waitUntilSettled(); g.err != nil {
+	g.waitUntilSettled()
+	if a.profile == "fast" && !slices.Contains(eventsWithoutRestarts, event.name) {
+		for _, record := range a.records {
+			record.longPromises = append(record.longPromises, span{start, getInstant() + maxAdaptiveTimeout})
+		}
+	}
+	if g.err != nil {
 		return fmt.Errorf("event %s: %w", event.name, g.err)
 	}
 	a.logf("longest debits of the event: %v", a.progress.takeLongestDebits())
@@ -190,6 +199,7 @@ func revokeRule(g *group) {
 // exceedMemoryLimit lowers the limit below the data of every shard, so that new debits must get OOM.
 func exceedMemoryLimit(g *group) {
 	start := getInstant()
+	g.report.hasLoweredMemoryLimit.Store(true)
 	g.runStep("setting", "set", "memory_limit_mib=1")
 	sleepFor(g.ctx, 2*time.Second)
 	writers := map[path]sender{}

@@ -20,6 +20,9 @@ import (
 // minKeysPerShard fill more than the lowest memory limit, 1 MiB.
 const minKeysPerShard = 6000
 
+// maxAdaptiveTimeout is the election timeout of the fast profile after a restart.
+const maxAdaptiveTimeout = 10 * time.Second
+
 // maxClockDrift is the documented max_clock_drift of both timing profiles.
 const maxClockDrift = 0.005
 

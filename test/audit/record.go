@@ -94,6 +94,8 @@ type shardRecord struct {
 	exclusions   []exclusion
 	// outages are the periods without a connected majority, which P5 does not count.
 	outages []span
+	// longPromises are the periods in which a restarted node of the fast profile may wait for maxAdaptiveTimeout.
+	longPromises []span
 	// memoryShortages are the periods in which debits get OOM, and so do not show that a leader answers.
 	memoryShortages []span
 	// leaseReadTimes are the ends of the leaderReads whose node's counter lease_reads had risen since its previous probe.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 type promise string
@@ -55,6 +56,8 @@ type report struct {
 	notes       []string
 	// optionalPromises are those that the selected scenarios need not check.
 	optionalPromises []promise
+	// hasLoweredMemoryLimit is true from the start of the first event memory-limit.
+	hasLoweredMemoryLimit atomic.Bool
 }
 
 func newReport() *report {

@@ -104,6 +104,7 @@ func (s *sequence) acceptPipeline(commands []command, replies []*redis.Cmd, resu
 			// An uncertain write may commit after a read that follows it.
 		case class == memoryErrorClass:
 			// It is not executed, and does not stop the writes behind it.
+			checkMemoryError(replies[i], result)
 		case (class == "UNCERTAIN" || class == connectionErrorClass) && s.isAtGateway:
 			s.isUncertain, s.lateCommands = true, append(s.lateCommands, c)
 		case class == "UNCERTAIN" || class == connectionErrorClass:

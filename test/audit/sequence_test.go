@@ -34,6 +34,7 @@ func TestSequenceReportsEachViolation(t *testing.T) {
 		"uncertain and run twice":   {[]command{debitOne}, []any{io.EOF}, 3, []promise{promiseDurability}},
 		"refused and not executed":  {[]command{debitOne}, []any{errorReply("TRYAGAIN")}, 5, nil},
 		"refused but executed":      {[]command{debitOne}, []any{errorReply("TRYAGAIN")}, 4, []promise{promiseDurability}},
+		"OOM below the limit":       {[]command{debitOne}, []any{errorReply("OOM")}, 5, []promise{promiseCommands}},
 		"executed behind a refusal": {[]command{debitOne, creditOne}, []any{errorReply("TRYAGAIN"), []int{1, 6}}, 6, []promise{promiseRefusedWrite}},
 	} {
 		s, result := &sequence{states: map[modelState]bool{{values: [modelKeyCount]modelValue{{exists: true, number: 5}}}: true}}, newReport()
