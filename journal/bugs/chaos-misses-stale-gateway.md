@@ -14,11 +14,12 @@
 
 | Check | Change |
 |---|---|
-| Tests named after `fast` ran `fixed-1s` | They run `fast`. `TestTimeLimitOfLeaseReads` requires lease reads in every `fast` scenario, and a short audit uses the profile, with a P5 limit of 20 s |
+| Tests named after `fast` ran `fixed-1s` | They run `fast`. `TestTimeLimitOfLeaseReads` requires lease reads in every `fast` scenario, and the audit applies 2 s to P5 with that profile, except around events that can restart nodes |
 | 200 simulator seeds used sequencing | 800 do, as do a quarter of the seeds from 5000 on, and the scenarios of forks, divergence, identity and moves |
-| Scripts 07, 17 and 18 skipped the service | They run with it, and `shared_log_failed_sync.txt` fails each log alone. Scripts with the service run both with and without sequencing; 06 and `elections.txt` still run without it |
+| Scripts 07, 17 and 18 skipped the service | They run with it, and `shared_log_failed_sync.txt` fails each log alone. Scripts with the service run both with and without sequencing. There, 06 ignores the followers' values, and the two long repetitions of `elections.txt` have 50 runs. In 1,000 runs of the first, 50 and 55 were late with the service, and 59 without |
 | With `fast`, a delay on any one node raised the limit of P5 tenfold | It must affect a leader, or leave no healthy majority, and adds only ten times its share of a round trip to E |
 | An expected-failure test with a race accepted a script that no longer set up | It fails after four such attempts |
+| The audit resent a write after `OOM` at any time | That reply is a violation until the event `memory-limit` has begun |
 | The comparison with Valkey had 300 random pipelines | It has 600 again |
 | No test ran the refresh timer of redis-semaphore in a failover | `redis_semaphore_ends_in_failover.py` is an expected failure |
 | The model of adaptive promises had one restart | A case with two rounds has two |

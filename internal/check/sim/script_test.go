@@ -42,12 +42,6 @@ func TestFailureCases(t *testing.T) {
 	}
 }
 
-// scriptsWithoutService gives the reason for which a script runs only without machine services.
-var scriptsWithoutService = map[string]string{
-	"06_different_timeouts.txt": "it prints the state of followers, which apply later under a grant",
-	"elections.txt":             "its repetitions take too long",
-}
-
 func TestFailureCasesWithService(t *testing.T) {
 	t.Parallel()
 	for _, usesSequencing := range []bool{false, true} {
@@ -61,14 +55,18 @@ func TestFailureCasesWithService(t *testing.T) {
 func runScriptsWithService(t *testing.T, options Options) {
 	// These terms are random, and services draw other random numbers before them.
 	unverifiedTerm := regexp.MustCompile(`term[ =]\d{4,}`)
-	maskTerms := func(text string) string { return unverifiedTerm.ReplaceAllString(text, "unverified term") }
+	followerValue := regexp.MustCompile(`(follower term=\d+) x=\d*`)
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		if reason, found := scriptsWithoutService[filepath.Base(path)]; found {
-			t.Skip(reason)
+		maskOutput := func(text string) string {
+			// This script checks roles and terms. Its followers restart with an earlier commit index under a grant.
+			if filepath.Base(path) == "06_different_timeouts.txt" {
+				text = followerValue.ReplaceAllString(text, "$1")
+			}
+			return unverifiedTerm.ReplaceAllString(text, "unverified term")
 		}
 		s := &script{t: t, maxClockPause: raft.NewDefaultTiming().MaxClockPause, clusterOptions: options}
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
-			require.Equal(t, maskTerms(data.Expected), maskTerms(s.runDirective(t, data)), data.Pos)
+			require.Equal(t, maskOutput(data.Expected), maskOutput(s.runDirective(t, data)), data.Pos)
 			return data.Expected
 		})
 	})
@@ -123,12 +121,17 @@ func (s *script) runDirective(t *testing.T, data *datadriven.TestData) string {
 
 // repeatCommands runs the commands with $i from 1 to count, and requires the same output each
 // time, except in max-outliers runs. It reports on the runs that reached path, which shows that count was high enough.
+// With machine services, whose runs are slower, service-count and service-max-outliers replace those arguments.
 func (s *script) repeatCommands(t *testing.T, data *datadriven.TestData) string {
 	var count, lastHit, outlierCount, maxOutlierCount int
 	var path, expected string
 	data.ScanArgs(t, "count", &count)
 	data.ScanArgs(t, "path", &path)
 	data.MaybeScanArgs(t, "max-outliers", &maxOutlierCount)
+	if s.clusterOptions.UsesService && data.HasArg("service-count") {
+		data.ScanArgs(t, "service-count", &count)
+		data.MaybeScanArgs(t, "service-max-outliers", &maxOutlierCount)
+	}
 	for s.iteration = 1; s.iteration <= count; s.iteration++ {
 		actual := s.runCommands(strings.ReplaceAll(data.Input, "$i", strconv.Itoa(s.iteration)))
 		if actual != data.Expected && outlierCount < maxOutlierCount && !strings.Contains(actual, "violation") {
