@@ -43,6 +43,8 @@ type Options struct {
 	shardDialInterval time.Duration
 	// acceptsQuorumReads lets any answer of a leader count for P5, for tests on a loaded host.
 	acceptsQuorumReads bool
+	// omitsPayments is for a test that needs a shard without new entries. An open hold causes one each second.
+	omitsPayments bool
 
 	// The remaining fields describe the cluster that RunScenario starts.
 

@@ -61,7 +61,7 @@ func (w *paymentWorkload) waitForTurn(ctx context.Context) bool {
 
 // acceptsPayments reports whether the shard has the feature version that the model describes.
 func (w *paymentWorkload) acceptsPayments(ctx context.Context) bool {
-	if w.areWritesPaused.Load() {
+	if w.session.options.omitsPayments || w.areWritesPaused.Load() {
 		return false
 	}
 	_, err := w.client.SetLimit(ctx, w.keyPrefix+"payments", 0, "probe")
