@@ -64,7 +64,7 @@ func TestCloseAfterARefusedWriteWaitsForAWatchOnlyUntilItsTimeout(t *testing.T) 
 		handler.transaction.watches.pin.startTime = handler.transaction.watches.pin.startTime.AddDate(1, 0, 0)
 	})
 	client.runScript("INCR c => -TRYAGAIN ...")
-	h.advanceTime(maxWatchCloseDelay)
+	h.callOnLoop(func() { h.advanceTime(maxWatchCloseDelay) })
 	h.callOnLoop(func() {
 		require.True(t, handler.node.IsCloseDue())
 		handler.advanceQueue()
@@ -73,6 +73,6 @@ func TestCloseAfterARefusedWriteWaitsForAWatchOnlyUntilItsTimeout(t *testing.T) 
 	h.callOnLoop(func() {
 		handler.transaction.watches.pin.startTime = handler.transaction.watches.pin.startTime.AddDate(-2, 0, 0)
 	})
-	h.advanceTime(maxWatchCloseDelay)
+	h.callOnLoop(func() { h.advanceTime(maxWatchCloseDelay) })
 	client.expectReplies("EOF")
 }
