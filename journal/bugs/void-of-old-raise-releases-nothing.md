@@ -12,4 +12,6 @@
 That cursor is replicated, and moves and is restored with its slot. `HOLDS`, exports and the feed's effects omit it, and the count of holds includes it. The pass has until the former deadline plus the retention.
 One unbounded pass was rejected because it would stall the shard, and a limit on raises because it would decline payments.
 
-**Tests.** `TestEveryRaiseOfALongListOutlastsAPostponement`, `TestRaiseIsRememberedUntilTheDeadlineOfItsHold`, `TestRaisesAreRememberedAfterLaterRaisesPostponeTheDeadline`.
+**During an export.** A model checker found that a cursor could reach a target with members of 0.4.0, if the source rose to version 5 during the export. Like the other extended records, the list now waits for the end of that export. A raise made meanwhile is remembered only for the retention, as in 0.4.0.
+
+**Tests.** `TestExportThatBeganAtAnOlderFeatureVersionGetsNoRaiseCursor`, `TestEveryRaiseOfALongListOutlastsAPostponement`, `TestRaiseIsRememberedUntilTheDeadlineOfItsHold`, `TestRaisesAreRememberedAfterLaterRaisesPostponeTheDeadline`.

@@ -201,7 +201,7 @@ func (s *State) storeAuthorization(command *Command, charged *storedPayment) {
 		if command.TTL > 0 {
 			charged.expiry = max(charged.expiry, s.computeKeyExpiry(command.TTL))
 		}
-		if charged != current && s.version >= raft.FeatureVersionCorrections {
+		if charged != current && s.version >= raft.FeatureVersionCorrections && s.hasExtendedRecords() {
 			s.linkRaise(current, charged, time.Duration(charged.expiry-previousDeadline), command.Retention)
 		}
 		if s.putHold(charged); charged == current {

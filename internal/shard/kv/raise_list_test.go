@@ -144,3 +144,27 @@ func TestEveryRaiseOfALongListOutlastsAPostponement(t *testing.T) {
 		})
 	}
 }
+
+// A member of release 0.4.0 in the target would expire a cursor as a hold, and its state would diverge.
+func TestExportThatBeganAtAnOlderFeatureVersionGetsNoRaiseCursor(t *testing.T) {
+	move, hold := newTestMove(t), newHold(0, "hotel")
+	move.source.runCommand(hold)
+	move.copySlots(everySlot)
+	move.source.shardVersion = raft.FeatureVersionCorrections
+	raiseAndPostpone := func(idPrefix string, ttl time.Duration) {
+		for index := range maxExtendedRaiseCount + 2 {
+			raise := newHold(0, fmt.Sprint(idPrefix, index))
+			if raise.TargetID, raise.TTL, raise.Amount = hold.RequestID, 0, 1; index > maxExtendedRaiseCount {
+				raise.TTL = ttl
+			}
+			require.True(t, move.source.runCommand(raise).IsApproved)
+		}
+	}
+	raiseAndPostpone("during-", 10*holdDuration)
+	move.copyEffects()
+	require.Equal(t, 1, move.target.CountHolds())
+
+	move.source.checkStep(ResultOK, MoveStep{Kind: StepCancel, ID: move.id})
+	raiseAndPostpone("after-", 100*holdDuration)
+	require.Equal(t, 2, move.source.CountHolds(), "the hold and its cursor")
+}
