@@ -4,7 +4,7 @@
 
 **Cause.** The supervisor waits only 1 s for the document. Without one, the gateway used the installed `users.toml` until a later poll. That could take over 5 s, because the supervisor could select its own node for ten polls in a row.
 
-**Fix.** A machine's gateway without a stored document answers `CLUSTERDOWN` until it has one, or until a shard's majority responds and no node has one. Every second poll asks another machine.
+**Fix.** A machine's gateway without a stored document answers `TRYAGAIN` until it has one, or until a shard's majority responds and no node has one. Every second poll asks another machine.
 
 **Tests.** `TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument`, `TestGatewayOfAClusterWithoutAGroupAdmitsTheUsersOfItsFile`, `TestEverySecondPollAsksAnotherMachine`.
 

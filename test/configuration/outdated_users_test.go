@@ -55,8 +55,8 @@ func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testin
 				c.killMachines("m3")
 				c.supervisors["m3"] = testcluster.StartCommand(t, arguments...)
 				require.NoError(t, c.supervisors["m3"].WaitUntilReady(testcluster.NewContext(t)))
-				for _, address := range addresses {
-					require.Contains(t, c.waitForFirstReply(address, "removed"), "CLUSTERDOWN")
+				for index, code := range []string{"CLUSTERDOWN", "TRYAGAIN"} {
+					require.Contains(t, c.waitForFirstReply(addresses[index], "removed"), code+" this server cannot fetch the current users")
 				}
 				arguments = arguments[:min(len(arguments), 7)]
 			}

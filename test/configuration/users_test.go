@@ -117,7 +117,7 @@ func TestOutdatedMachineReadmitsNoRemovedUser(t *testing.T) {
 	c.waitForReply("PONG", seeds[0], "former", "PING")
 
 	restarted := c.startApplicationGateway(seeds)
-	assert.Contains(t, c.sendCommand(restarted, "former", "PING"), "CLUSTERDOWN this server cannot fetch the current users")
+	assert.Contains(t, c.sendCommand(restarted, "former", "PING"), "TRYAGAIN this server cannot fetch the current users")
 	c.requireSuccess("recover", "--force", "--remove-unreachable")
 	for _, address := range []string{seeds[0], c.getGatewayAddress("m3"), running, restarted} {
 		c.waitForReply("WRONGPASS", address, "former", "PING")

@@ -14,7 +14,7 @@ func TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument(t *testing.T) {
 	c.removePath("", "m3")
 
 	c.startMachines("m3")
-	require.Contains(t, c.waitForFirstReply(address, "removed"), "CLUSTERDOWN")
+	require.Contains(t, c.waitForFirstReply(address, "removed"), "TRYAGAIN this server cannot fetch the current users")
 	c.startMachines("m1")
 	c.waitForReply("WRONGPASS", address, "removed", "PING")
 	c.waitForReply("PONG", address, "admin", "PING")

@@ -14,7 +14,7 @@ func (c *connection) checkAccess(command *command, arguments [][]byte) (err erro
 	if !c.hasRole(command.role) {
 		err = codedError(fmt.Sprintf("NOPERM command %s needs the role %s, but user %s has the role %s", quoteArgument(arguments[0]), command.role, c.login.user, c.role))
 		if c.server.areUsersUnconfirmed() {
-			err = errUnconfirmedUsers
+			err = c.getUnconfirmedUsersError()
 		}
 	} else if c.rules != nil {
 		err = c.server.ruleChecker.checkRules(c.rules, command, arguments)

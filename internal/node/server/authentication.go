@@ -30,13 +30,17 @@ const (
 	// implicitUser is the user of AUTH with one argument, as in Redis.
 	implicitUser     = "default"
 	plaintextRefusal = "-ERR this port requires TLS\r\n"
+
+	unconfirmedUsersMessage = "this server cannot fetch the current users from the nodes' admin ports"
 )
 
 var (
 	errNoAuthentication = errors.New("AUTH is not enabled on this cluster")
 	errNotAuthenticated = codedError("NOAUTH Authentication required.")
 	errWrongSecret      = codedError("WRONGPASS invalid username-password pair or user is disabled.")
-	errUnconfirmedUsers = codedError("CLUSTERDOWN this server cannot fetch the current users from the nodes' admin ports")
+	errUnconfirmedUsers = codedError("CLUSTERDOWN " + unconfirmedUsersMessage)
+	// A client of a gateway retries only TRYAGAIN and UNCERTAIN.
+	errUnconfirmedGatewayUsers = codedError("TRYAGAIN " + unconfirmedUsersMessage)
 )
 
 // admissionState is the state of a secured server.
@@ -176,6 +180,13 @@ func (s *Server) areUsersUnconfirmed() bool {
 	return s.admission != nil && s.admission.areUsersUnconfirmed
 }
 
+func (c *connection) getUnconfirmedUsersError() error {
+	if c.node == nil {
+		return errUnconfirmedGatewayUsers
+	}
+	return errUnconfirmedUsers
+}
+
 // parsePendingRequest is parseRequest for a connection that has not authenticated.
 func (c *connection) parsePendingRequest(input []byte) (consumed int) {
 	pending := c.pending
@@ -226,7 +237,7 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 	if s.users == nil {
 		return errNoAuthentication
 	} else if s.areUsersUnconfirmed() {
-		return errUnconfirmedUsers
+		return c.getUnconfirmedUsersError()
 	}
 	// Truncating bounds the work. No valid secret is that long.
 	attempt := login{user: user, secretHash: security.HashSecret(secret[:min(len(secret), MaxPendingInputSize)])}

@@ -15,7 +15,9 @@ func TestConnectionLimitIsNoAuthenticationError(t *testing.T) {
 }
 
 func TestUnconfirmedUsersAreNoAuthenticationError(t *testing.T) {
-	err := CheckAuthReply(resp.Reply{Kind: resp.KindError, Bytes: []byte("CLUSTERDOWN this gateway cannot fetch the current users")})
-	require.ErrorContains(t, err, "CLUSTERDOWN")
-	require.NotErrorIs(t, err, ErrAuthentication)
+	for _, code := range []string{"CLUSTERDOWN", "TRYAGAIN"} {
+		err := CheckAuthReply(resp.Reply{Kind: resp.KindError, Bytes: []byte(code + " this server cannot fetch the current users")})
+		require.ErrorContains(t, err, code)
+		require.NotErrorIs(t, err, ErrAuthentication)
+	}
 }

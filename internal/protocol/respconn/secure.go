@@ -62,8 +62,10 @@ func ListAuthArguments(current credentials.Credentials) []string {
 // CheckAuthReply returns an error if reply refuses an AUTH command.
 func CheckAuthReply(reply resp.Reply) error {
 	if reply.Kind == resp.KindError {
-		if bytes.HasPrefix(reply.Bytes, []byte("ERR max number of clients")) || bytes.HasPrefix(reply.Bytes, []byte("CLUSTERDOWN ")) {
-			return fmt.Errorf("the node refused the connection: %.200s", reply.Bytes)
+		for _, prefix := range []string{"ERR max number of clients", "CLUSTERDOWN ", "TRYAGAIN "} {
+			if bytes.HasPrefix(reply.Bytes, []byte(prefix)) {
+				return fmt.Errorf("the node refused the connection: %.200s", reply.Bytes)
+			}
 		}
 		return fmt.Errorf("%w: %.200s", ErrAuthentication, reply.Bytes)
 	}
