@@ -14,6 +14,17 @@ Each cell lists the three runs in order. Latencies are in milliseconds, and the 
 
 The steal explains more than the build does. Among the runs without any, plain clients had a read p99 about 0.1 ms higher, as in an earlier series at 9d65d98d (2.53 against 2.24 and 2.43). The other routes overlap.
 
+The same series with 0ce4b6f9, which has the later fixes too, had a steal of at most 0.1 and a lag of 0.15 to 0.24. It shows no cost:
+
+| Route | Build | Read p99 | Debit p99 | Cores |
+|---|---|---|---|---|
+| Go client | 0.4.0 | 1.46, 1.30, 1.26 | 6.5, 5.9, 6.0 | 9.8, 9.3, 9.2 |
+| | Fixed | 1.38, 1.30, 1.26 | 6.0, 6.0, 5.7 | 9.7, 9.2, 9.1 |
+| Routed by the generator | 0.4.0 | 1.25, 1.22, 1.17 | 6.5, 6.2, 6.4 | 11.3, 11.1, 10.9 |
+| | Fixed | 1.26, 1.15, 1.15 | 6.6, 6.0, 5.6 | 11.5, 10.6, 10.7 |
+| Plain clients at any gateway | 0.4.0 | 2.56, 2.43, 2.34 | 7.8, 7.8, 7.9 | 12.5, 12.3, 11.9 |
+| | Fixed | 2.46, 2.21, 2.24 | 8.1, 7.9, 7.5 | 12.6, 11.6, 11.8 |
+
 Two fixes cost other loads much more. Both were measured on a busy host, without alternation.
 
 | Load | 0.4.0 | Fixed | Cause |

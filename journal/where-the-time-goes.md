@@ -78,4 +78,4 @@ benchmarks/breakdown.py "--flags=--keys 10000000 --duration 7s" preload routed g
   "uniform: --zipf 0 --hot-fraction 0" "few-writes: --write-rate 100" "10x: --read-rate 4000000 --write-rate 250000" restart
 ```
 
-The shares of a load cover 4 s of it. Those of a phase cover all of it, which is within 3% of the time until 90% had finished. *Cores* is the non-idle time of the servers' CPUs.
+The shares of a load cover 4 s of it. Those of a phase cover all of it, which is within 4% of the time until 90% had finished. *Cores* is the non-idle time of the servers' CPUs.

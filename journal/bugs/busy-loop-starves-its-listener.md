@@ -3,6 +3,7 @@
 **Found by** a model developer, who traced a suspected regression: with 2,000 Go clients and five nodes on one CPU, a build after 0.4.0 had lost 269 to 730 of 1,568 debits without any fault, and 0.4.0 none.
 
 **No regression was found.** In 12 s of that load, the leaders of the two builds accepted 3,422 and 3,430 connections, answered 10 and 9 quorum reads, and used 4.38 and 4.15 s of CPU time, with alike profiles. In five simultaneous reruns, each build lost debits once before the pause: 706, and 109 with 0.4.0. The nodes used under half of their CPU then, and those two runs were not traced.
+On an idle host, two alternating pairs of runs lost no debit, at 42 to 47% of the CPU with either build.
 With two busy loops on the nodes' CPU, the later build lost 203 debits in one of four runs, and 0.4.0 lost 1,207 in its one run. So the load of the host probably decided the first runs.
 
 **Symptom.** Debits missed their deadline of 2 s in seconds in which no read took over 150 ms. The leader answered the writes that it received in 43 ms on average.
