@@ -7,5 +7,3 @@
 **Fix.** A gateway answers `TRYAGAIN`, also to `AUTH`. A node still answers `CLUSTERDOWN`.
 
 **Tests.** `TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument`, `TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision`, `TestUnconfirmedUsersAreNoAuthenticationError`.
-
-**Limits.** Unlike the other causes of `TRYAGAIN`, this refusal does not extend to later writes of the same pipeline, which execute once the users are confirmed.

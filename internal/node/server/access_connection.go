@@ -15,7 +15,10 @@ func (c *connection) checkAccess(command *command, arguments [][]byte) (err erro
 		err = codedError(fmt.Sprintf("NOPERM command %s needs the role %s, but user %s has the role %s", quoteArgument(arguments[0]), command.role, c.login.user, c.role))
 		if c.server.areUsersUnconfirmed() {
 			err = c.getUnconfirmedUsersError()
+			c.extendUsersRefusal()
 		}
+	} else if c.usersRefusal.endOffset > 0 && command.role != roleConnect && c.followsUsersRefusal() {
+		err = c.getUnconfirmedUsersError()
 	} else if c.rules != nil {
 		err = c.server.ruleChecker.checkRules(c.rules, command, arguments)
 	}
@@ -27,6 +30,26 @@ func (c *connection) checkAccess(command *command, arguments [][]byte) (err erro
 		}
 	}
 	return err
+}
+
+// usersRefusal extends a refusal for unconfirmed users to the requests that arrive before its reply leaves,
+// so that a client can resend them in their order.
+type usersRefusal struct {
+	// endOffset is the input offset at which those requests end, or 0.
+	endOffset int64
+	// isQueued is true if the reply may still wait behind earlier ones.
+	isQueued bool
+}
+
+func (c *connection) extendUsersRefusal() {
+	c.usersRefusal = usersRefusal{endOffset: max(c.GetInputOffset()+1, c.MeasureWaitingInput()), isQueued: c.session.CountRequests() > 0}
+}
+
+func (c *connection) followsUsersRefusal() bool {
+	if c.usersRefusal.isQueued {
+		c.extendUsersRefusal()
+	}
+	return c.GetInputOffset() < c.usersRefusal.endOffset
 }
 
 func (c *connection) hasRole(required role) bool {

@@ -38,6 +38,7 @@ type connection struct {
 	announcedUser string
 	// mayHoldWritesOfFormerLogin is explained at recordLoginChange.
 	mayHoldWritesOfFormerLogin bool
+	usersRefusal               usersRefusal
 
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"testing"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security/securitytest"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 func TestOpenConnectionHasNoPermissionWhileUsersAreUnconfirmed(t *testing.T) {
@@ -100,4 +104,50 @@ func TestWaitingWriteFailsOnceTheUsersAreUnconfirmed(t *testing.T) {
 	h.waitUntil("the users", func() bool { return h.server.GetUsersDigest() != "" })
 	endWait()
 	require.Contains(t, <-replies, "TRYAGAIN the request was not executed")
+}
+
+func TestRefusalForUnconfirmedUsersExtendsToTheRestOfThePipeline(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startCommittingHarness(t)
+	confirmUsers := func(remaining time.Duration) {
+		store.ConfirmUsersUntil(time.Now().Add(remaining))
+		store.ReloadFiles(slog.New(slog.DiscardHandler))
+		h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	}
+	confirmUsers(time.Hour)
+	socket, err := respconn.NewSecureDialer(respconn.DialTCP, directory.GetOperatorSource())(t.Context(), h.address)
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	replies := bufio.NewScanner(socket)
+	sendCommand := func(command string) {
+		_, err := io.WriteString(socket, command+"\r\n")
+		require.NoError(t, err)
+	}
+	queueCommand := func(command string, expectedCount int) {
+		sendCommand(command)
+		h.waitUntil(command, func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Keys(h.server.admission.authenticated)), func(c *connection) bool { return c.session.CountRequests() == expectedCount })
+		})
+	}
+	readReply := func() string {
+		require.True(t, replies.Scan(), replies.Err())
+		return replies.Text()
+	}
+
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 2}) })
+	queueCommand("EXISTS b", 1)
+	confirmUsers(-time.Second)
+	queueCommand("INCRBY b 10", 2)
+	confirmUsers(time.Hour)
+	queueCommand("INCRBY b 100", 3)
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: selfID, Term: 2}) })
+	refusal := "-" + errUnconfirmedUsers.Error()
+	require.Equal(t, []string{":0", refusal, refusal}, []string{readReply(), readReply(), readReply()})
+
+	// The next request may have arrived before those replies left.
+	for _, expected := range []string{refusal, ":1"} {
+		sendCommand("INCR b")
+		require.Equal(t, expected, readReply())
+	}
 }
