@@ -19,13 +19,16 @@ type clockProbe func() (elapsed time.Duration, isRunning bool)
 
 func newSystemClock() *leaseClock {
 	suspendClock, isFineGrained := clock.NewSuspendClock(clock.System{}.ReadBoot), clock.System{}.IsFineGrained()
-	return &leaseClock{readElapsed: suspendClock.ReadElapsed, newProbe: func() clockProbe {
-		detector := clock.NewStopDetector(isFineGrained)
+	c := &leaseClock{readElapsed: suspendClock.ReadElapsed}
+	steps := &clock.SharedSteps{HandleStep: func() { c.suspension.RecordStop(c.readElapsed()) }}
+	c.newProbe = func() clockProbe {
+		detector := steps.NewStopDetector(isFineGrained)
 		return func() (time.Duration, bool) {
 			isRunning := detector.IsRunning()
 			return suspendClock.ConvertTime(detector.GetLastTime()), isRunning
 		}
-	}}
+	}
+	return c
 }
 
 // newStopCheck returns the readElapsed that the reader of one socket must call before each batch of replies. Call

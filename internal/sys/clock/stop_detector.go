@@ -10,12 +10,14 @@ type StopDetector struct {
 	lastTime time.Time
 	// readMonotonic is nil for a clock source that is too coarse to probe.
 	readMonotonic func() Instant
+	// sharedSteps is nil unless SharedSteps.NewStopDetector has created the detector.
+	sharedSteps *SharedSteps
 }
 
 // NewStopDetector takes the result of System.IsFineGrained. If that is false, it detects only steps.
 func NewStopDetector(isFineGrained bool) *StopDetector {
 	d := &StopDetector{}
-	d.steps = WallStepDetector{readOffset: d.readOffset, offset: readWallOffset()}
+	d.steps = *newWallStepDetector(d.readOffset)
 	if isFineGrained {
 		d.readMonotonic = readMonotonic
 	}
@@ -32,5 +34,8 @@ func (d *StopDetector) GetLastTime() time.Time { return d.lastTime }
 
 // IsRunning reports whether the clocks advance during the call, and have had no step since the previous one.
 func (d *StopDetector) IsRunning() bool {
-	return !d.steps.DetectStep() && (d.readMonotonic == nil || d.readMonotonic() > Instant(d.lastTime.Sub(processStart)) || isAdvancing(d.readMonotonic))
+	if previousTime := d.lastTime; d.steps.DetectStep() && (d.sharedSteps == nil || d.sharedSteps.recordStep(previousTime, d.lastTime, d.steps.offset)) {
+		return false
+	}
+	return d.readMonotonic == nil || d.readMonotonic() > Instant(d.lastTime.Sub(processStart)) || isAdvancing(d.readMonotonic)
 }

@@ -14,8 +14,12 @@ type WallStepDetector struct {
 }
 
 // NewWallStepDetector returns a detector for the host's clocks.
-func NewWallStepDetector() *WallStepDetector {
-	return &WallStepDetector{readOffset: readWallOffset, offset: readWallOffset()}
+func NewWallStepDetector() *WallStepDetector { return newWallStepDetector(readWallOffset) }
+
+func newWallStepDetector(readOffset func() time.Duration) *WallStepDetector {
+	d := &WallStepDetector{readOffset: readOffset, offset: readOffset()}
+	d.DetectStep() // It corrects a first reading that a preemption has distorted.
+	return d
 }
 
 func readWallOffset() time.Duration { return computeWallOffset(time.Now()) }

@@ -29,3 +29,12 @@ func TestWallStepIsReportedOnce(t *testing.T) {
 		require.Equal(t, step.expected, detector.DetectStep(), step.name)
 	}
 }
+
+func TestPreemptionInTheFirstReadingIsNoStep(t *testing.T) {
+	offset := -time.Second
+	detector := newWallStepDetector(func() time.Duration {
+		defer func() { offset = 0 }()
+		return offset
+	})
+	require.False(t, detector.DetectStep())
+}
