@@ -14,9 +14,11 @@ var (
 // CancelWrites implements server.WriteHolder. The routers return the writes when they next look at them.
 func (s *session) CancelWrites(cause error) {
 	for r := s.head; r != nil; r = r.next {
-		if r.class.IsWrite() && !r.isReadOnlyScript && !r.isAnswered && r.fanOut == nil {
+		if r.class.IsWrite() && !r.isReadOnlyScript && !r.isAnswered {
 			r.cancelCause = cmp.Or(r.cancelCause, cause)
-			r.setRevoked(true)
+			if r.setRevoked(true); r.fanOut != nil {
+				r.fanOut.cancelParts()
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -48,7 +49,7 @@ func (f *fanOut) startParts() {
 	for _, part := range parts {
 		r := s.newRequest(part.slot, whole.version)
 		r.data, r.class, r.isScript, r.requiresQuorum, r.fanOut = resp.AppendCommand(r.data, part.arguments...), whole.class, whole.isScript, whole.requiresQuorum, f
-		if string(part.arguments[0]) == keyCountCommand {
+		if r.cancelCause = whole.cancelCause; string(part.arguments[0]) == keyCountCommand {
 			r.class, r.isScript = routing.Read, false
 		}
 		if r.user, r.startTime, r.weight = whole.user, whole.startTime, max(len(r.data), minReadWeight); r.class == routing.Scan {
@@ -110,6 +111,13 @@ func (f *fanOut) describeFailure(reply []byte) []byte {
 		return append([]byte("-"+uncertainPrefix+"one shard has not executed it: "), cause...)
 	}
 	return reply
+}
+
+// cancelParts passes the cancelCause of f.whole to the parts of the current round.
+func (f *fanOut) cancelParts() {
+	for _, r := range f.parts {
+		r.cancelCause = cmp.Or(r.cancelCause, f.whole.cancelCause)
+	}
 }
 
 // abandonParts precedes the close of the session.

@@ -204,9 +204,9 @@ func (s *session) admitRequests() {
 	}
 }
 
-// mayAdmit keeps the reads of whole shards in order with the writes of all slots.
+// mayAdmit keeps the requests to whole shards in order with the writes of all slots, also between the rounds of a fanOut.
 func (s *session) mayAdmit(r *request) bool {
-	if r.class.IsWrite() && s.keylessCount > 0 || !r.class.IsWrite() && r.slot >= slot.Count && s.writeCount > 0 {
+	if r.class.IsWrite() && s.keylessCount > 0 || r.slot >= slot.Count && s.writeCount > 0 {
 		return false
 	}
 	return s.admittedWeight < windowSize && (r == s.head || s.hasReplySpace())
@@ -237,7 +237,8 @@ func (s *session) countAdmitted(r *request, sign int) {
 	s.admittedWeight += sign * r.weight
 	if r.class.IsWrite() {
 		s.writeCount += sign
-	} else if r.slot >= slot.Count {
+	}
+	if r.slot >= slot.Count {
 		s.keylessCount += sign
 	}
 }

@@ -87,7 +87,11 @@ func (s *simulatedSocket) SendRequest(routed *routedRequest) {
 	if routed.Class.IsWrite() {
 		r.queue.beginAttempt(r, s.connection)
 	}
-	s.SendCommand(string(r.data))
+	if arguments, _, _ := new(resp.RequestParser).ParseRequest(r.data, nil); len(arguments) > 0 { // The parts of a fanOut are in RESP.
+		s.SendCommand(string(arguments[0]))
+	} else {
+		s.SendCommand(string(r.data))
+	}
 }
 
 func (s *simulatedSocket) SendCommand(arguments ...string) {
