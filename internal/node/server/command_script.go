@@ -74,7 +74,9 @@ func (c *connection) queueScriptChange(arguments [][]byte, program *scriptProgra
 	return c.queueProgram(&request, program)
 }
 
-var scriptExistsCommand = command{name: "script", execution: session.Command{AppendRead: readScriptExists, IsKeyless: true}}
+// scriptExistsCommand includes the cache of the node. A gateway gets storedScriptExistsCommand, because it would send the
+// digest to the next leader too, which executes the other commands of a transaction without the script.
+var scriptExistsCommand, storedScriptExistsCommand = newScriptExistsCommand(true), newScriptExistsCommand(false)
 
 func runScriptExists(c *connection, arguments [][]byte) error {
 	var areCached []bool
@@ -92,16 +94,23 @@ func runScriptExists(c *connection, arguments [][]byte) error {
 		}
 		return output
 	}
-	return c.session.QueueRequest(&DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: &scriptExistsCommand})
+	request := DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: scriptExistsCommand}
+	if c.node != nil && c.node.isGateway {
+		request.command = storedScriptExistsCommand
+	}
+	return c.session.QueueRequest(&request)
 }
 
-func readScriptExists(output []byte, state *kv.State, r *session.Request) []byte {
-	output = resp.AppendArrayHeader(output, len(r.Arguments)-1)
-	for _, argument := range r.Arguments[1:] {
-		digest := normalizeDigest(argument)
-		output = appendFlag(output, state.HasScript(digest) || scriptCache.FindScript(digest) != nil)
+func newScriptExistsCommand(includesCache bool) *command {
+	appendRead := func(output []byte, state *kv.State, r *session.Request) []byte {
+		output = resp.AppendArrayHeader(output, len(r.Arguments)-1)
+		for _, argument := range r.Arguments[1:] {
+			digest := normalizeDigest(argument)
+			output = appendFlag(output, state.HasScript(digest) || includesCache && scriptCache.FindScript(digest) != nil)
+		}
+		return output
 	}
-	return output
+	return &command{name: "script", execution: session.Command{AppendRead: appendRead, IsKeyless: true}}
 }
 
 // answerScriptKill has nothing to stop, because a script never blocks the server, and its budget ends it.

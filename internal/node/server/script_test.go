@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/script"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -101,4 +102,15 @@ func TestWaitingScriptsKeepNoCopiesOfTheirKeys(t *testing.T) {
 	})
 	h.waitForProposals(clientCount)
 	require.Less(t, measureHeap()-initialSize, clientCount*valueSize/4, "before their commits")
+}
+
+// The gateway's client relies on the reply for a transaction that another leader may execute.
+func TestScriptExistsForAGatewayOnlyIfTheShardStoresIt(t *testing.T) {
+	const source = "return('exists')"
+	h, exists := startCommittingHarness(t), "SCRIPT EXISTS "+script.NewScript([]byte(source)).Digest
+	client, gateway := h.connectClient(), h.connectClient()
+	client.runScript("EVAL " + source + " 1 b => exists\n" + exists + " => *[:1]")
+	gateway.runScript("CLIENT SETINFO LIB-NAME " + PipeliningGatewayName + " => +OK\n" + exists + " => *[:0]")
+	gateway.runScript("SHARDSCRIPT LOAD " + source + " => ...")
+	gateway.runScript(exists + " => *[:1]")
 }
