@@ -52,6 +52,11 @@ func (c *connection) followsUsersRefusal() bool {
 	return c.GetInputOffset() < c.usersRefusal.endOffset
 }
 
+// mayReadWithoutAccessCheck reports whether only the rules could make checkAccess refuse a read.
+func (c *connection) mayReadWithoutAccessCheck() bool {
+	return c.role >= roleRead && !c.usersRefusal.isQueued && c.GetInputOffset() >= c.usersRefusal.endOffset
+}
+
 func (c *connection) hasRole(required role) bool {
 	return c.role.Includes(required) || required == roleFeed && c.login == gatewayLogin
 }

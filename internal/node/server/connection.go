@@ -56,6 +56,8 @@ type connection struct {
 	// followingInput is the input behind the request that is being dispatched.
 	followingInput []byte
 	lookahead      lookahead
+	// refusedPrefix is the start of the oversized request that the parser is discarding, or nil.
+	refusedPrefix []byte
 	// requestCount is the number of dispatched requests.
 	requestCount uint64
 
@@ -106,7 +108,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.mode == modeNormal && c.node.mayServeGets() {
+		if c.mode == modeNormal && c.node.mayServeGets() && c.mayReadWithoutAccessCheck() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}
@@ -135,24 +137,32 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 	if c.link != nil {
 		return c.parseFrames(input)
 	}
+	if c.mayHoldWritesOfFormerLogin && c.session.IsEmpty() {
+		c.mayHoldWritesOfFormerLogin = false
+	}
 	arguments, consumed, err := c.parser.ParseRequest(input, c.server.arguments)
+	if err != nil || c.refusedPrefix != nil {
+		c.detectRefusedWatch(input[:consumed])
+	}
 	if err != nil {
 		c.addError(err)
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
-		if mayBeginWithWatch(input) { // Its transaction must not run unconditionally.
-			c.ensureTransaction().isAborted = true
-		}
 	} else if len(arguments) > 0 {
 		c.server.arguments = arguments
 		c.requestCount++
 		c.followingInput = input[consumed:]
 		c.detectSplitPipeline()
+		hasWatches := c.transaction != nil && len(c.transaction.watches.revisions) > 0
 		err := c.runCommand(arguments)
 		if c.followingInput = nil; errors.Is(err, errNeedsMoreInput) {
 			return 0
 		} else if err != nil {
 			c.addWithheldReply()
-			c.addError(err)
+			if hasWatches && errors.Is(err, c.getUnconfirmedUsersError()) {
+				c.hideUsersRefusalFromWatcher()
+			} else {
+				c.addError(err)
+			}
 			c.isEnding = c.isEnding || isIncarnationCheck(arguments)
 		} else if c.withholdsQueuedReply {
 			consumed += c.parseRequest(input[consumed:])

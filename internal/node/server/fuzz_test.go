@@ -44,7 +44,7 @@ func FuzzCommands(f *testing.F) {
 				client.socket.Close()
 				socket, err := net.Dial("tcp", h.address)
 				require.NoError(t, err)
-				client = &testClient{socket: socket.(*net.TCPConn)}
+				client = &testClient{socket: socket.(*net.TCPConn), stream: socket}
 			}
 		})
 		client.t = t

@@ -243,6 +243,8 @@ func (h *harness) changeRoute(route replica.Route) {
 type testClient struct {
 	t      testing.TB
 	socket *net.TCPConn
+	// stream is socket, or a TLS connection.
+	stream io.ReadWriter
 	input  []byte
 }
 
@@ -251,7 +253,7 @@ func (h *harness) connectClient() *testClient {
 	socket, err := net.Dial("tcp", h.address)
 	require.NoError(h.t, err)
 	h.t.Cleanup(func() { socket.Close() })
-	client := &testClient{t: h.t, socket: socket.(*net.TCPConn)}
+	client := &testClient{t: h.t, socket: socket.(*net.TCPConn), stream: socket}
 	client.resetDeadline()
 	return client
 }
@@ -288,7 +290,7 @@ func (c *testClient) sendCommands(commands ...string) {
 
 func (c *testClient) sendBytes(data []byte) {
 	c.t.Helper()
-	_, err := c.socket.Write(data)
+	_, err := c.stream.Write(data)
 	require.NoError(c.t, err)
 }
 
@@ -312,7 +314,7 @@ func (c *testClient) readReply() string {
 			return formatReply(reply)
 		}
 		c.input = slices.Grow(c.input, 64<<10)
-		size, err = c.socket.Read(c.input[len(c.input):cap(c.input)])
+		size, err = c.stream.Read(c.input[len(c.input):cap(c.input)])
 		if errors.Is(err, io.EOF) {
 			return "EOF"
 		}

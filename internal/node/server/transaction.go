@@ -39,6 +39,8 @@ type transaction struct {
 	// isAborted is true once a command has failed to be queued. refusal, unless nil, is the reply to all commands.
 	isAborted bool
 	refusal   error
+	// hasRefusedCommand is true if a command got QUEUED in place of a retryable error. EXEC then fails like a watch.
+	hasRefusedCommand bool
 }
 
 type localCommand struct {
@@ -165,8 +167,14 @@ func runExec(c *connection, arguments [][]byte) error {
 		return errors.New("EXEC without MULTI")
 	}
 	t, version := c.transaction, c.version
+	t.dropUnrelatedWatches()
 	if c.endTransaction(); t.isAborted || t.refusal != nil || t.watches.hasFailedKey() {
 		return errExecAborted
+	}
+	if t.hasRefusedCommand {
+		c.addWithheldReply()
+		c.addReply(resp.AppendNullArray(nil, version))
+		return nil
 	}
 	localCommands := t.localCommands
 	// The user may have lost rights since a command was queued. queueBatch checks the reads and writes.

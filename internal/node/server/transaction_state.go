@@ -4,7 +4,7 @@ import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 
 // appendTransaction encodes t, which has no unanswered WATCH, for the successor of a gateway.
 func appendTransaction(buffer []byte, t *transaction) []byte {
-	buffer = wire.AppendBool(buffer, t.isAborted || t.refusal != nil)
+	buffer = wire.AppendBool(buffer, t.isAborted || t.refusal != nil || t.hasRefusedCommand)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, min(t.commandCount, maxTransactionCommands)), min(t.size, maxTransactionSize))
 	buffer = appendArgumentList(wire.AppendBytes(buffer, t.dataCommands), t.watches.appendArguments(nil))
 	buffer = wire.AppendUint(buffer, len(t.localCommands))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
@@ -16,6 +17,8 @@ type watchSet struct {
 	// revisions is indexed by the key. A value is nil until a WATCH has read it.
 	revisions map[string][]byte
 	size      int
+	// refusedKeys holds those for which a WATCH has failed only because of an outage or a change of leader.
+	refusedKeys map[string]struct{}
 	// pendingCount is the number of unanswered WATCH requests.
 	pendingCount int
 	// pin is set on a node once a WATCH has succeeded.
@@ -25,7 +28,7 @@ type watchSet struct {
 // addKeys returns copies of keys.
 func (w *watchSet) addKeys(keys [][]byte) (copies []string) {
 	if w.revisions == nil {
-		w.revisions = map[string][]byte{}
+		w.revisions, w.refusedKeys = map[string][]byte{}, map[string]struct{}{}
 	}
 	for index, key := range keys {
 		copies = append(copies, string(key))
@@ -47,6 +50,53 @@ func (w *watchSet) hasFailedKey() bool {
 	return false
 }
 
+func (w *watchSet) addRefusedKeys(keys []string) {
+	for _, key := range keys {
+		if _, isWatched := w.revisions[key]; isWatched {
+			w.refusedKeys[key] = struct{}{}
+		}
+	}
+}
+
+// dropUnrelatedWatches ends the refused watches of other slots than that of t. With them, t would get CROSSSLOT whenever WATCH
+// succeeds, so they are those of an earlier user of a pooled connection.
+func (t *transaction) dropUnrelatedWatches() {
+	if len(t.watches.refusedKeys) == 0 {
+		return
+	}
+	usedSlots := t.findUsedSlots()
+	for key := range t.watches.refusedKeys {
+		if len(usedSlots) > 0 && !usedSlots[slot.ComputeSlot([]byte(key))] {
+			delete(t.watches.revisions, key)
+		}
+	}
+}
+
+// findUsedSlots returns the slots of the queued commands and of the successful watches.
+func (t *transaction) findUsedSlots() map[int]bool {
+	var keys [][]byte
+	for key, revision := range t.watches.revisions {
+		if revision != nil {
+			keys = append(keys, []byte(key))
+		}
+	}
+	// queueBatch reports any error.
+	_ = visitBatchSteps(t.dataCommands, func(arguments [][]byte) error {
+		command, err := resolveCommand(findCommand(arguments[0]), arguments)
+		if err == nil {
+			var stepKeys [][]byte
+			stepKeys, err = command.keys.appendKeys(nil, arguments)
+			keys = append(keys, stepKeys...)
+		}
+		return err
+	})
+	usedSlots := map[int]bool{}
+	for _, key := range keys {
+		usedSlots[slot.ComputeSlot(key)] = true
+	}
+	return usedSlots
+}
+
 // appendArguments appends each key and its revision. They are sorted, so that a session recognizes a resent request.
 func (w *watchSet) appendArguments(arguments [][]byte) [][]byte {
 	for _, key := range slices.Sorted(maps.Keys(w.revisions)) {
@@ -59,7 +109,7 @@ func (w *watchSet) appendArguments(arguments [][]byte) [][]byte {
 func (t *transaction) addWatchedKeys(keys [][]byte) ([]string, error) {
 	copies := t.watches.addKeys(keys)
 	if len(t.watches.revisions) > maxWatchedKeys || t.getSize() > maxTransactionSize {
-		t.isAborted, t.watches.revisions, t.watches.size = true, nil, 0
+		t.isAborted, t.watches.revisions, t.watches.refusedKeys, t.watches.size = true, nil, nil, 0
 		return nil, errTransactionSize
 	}
 	return copies, nil
@@ -81,6 +131,9 @@ func runWatch(c *connection, arguments [][]byte) error {
 		watches.pendingCount--
 		revisions, _, _ := resp.ParseReply(reply)
 		if revisions.Kind != resp.KindArray {
+			if isRetryableRefusal(reply) && (c.node == nil || c.node.server.slots.Contains(keySlot)) {
+				watches.addRefusedKeys(keys)
+			}
 			return append(output, reply...)
 		}
 		for _, key := range keys {
@@ -101,7 +154,21 @@ func runWatch(c *connection, arguments [][]byte) error {
 	return err
 }
 
-// mayBeginWithWatch takes a request that the parser has refused, possibly before its name has arrived.
+// maxRefusedPrefixSize exceeds the size of the two longest headers and the name WATCH.
+const maxRefusedPrefixSize = 64
+
+// detectRefusedWatch takes each part of a request that the parser has refused. If that is a WATCH, its transaction must not run unconditionally.
+func (c *connection) detectRefusedWatch(part []byte) {
+	if c.refusedPrefix = append(c.refusedPrefix, part[:min(len(part), maxRefusedPrefixSize-len(c.refusedPrefix))]...); c.parser.IsDiscarding() {
+		return
+	}
+	if mayBeginWithWatch(c.refusedPrefix) {
+		c.ensureTransaction().isAborted = true
+	}
+	c.refusedPrefix = nil
+}
+
+// mayBeginWithWatch takes a prefix of a request.
 func mayBeginWithWatch(input []byte) bool {
 	for field := range bytes.FieldsSeq(input) {
 		if field[0] != '*' && field[0] != '$' {

@@ -151,3 +151,17 @@ func TestRefusalForUnconfirmedUsersExtendsToTheRestOfThePipeline(t *testing.T) {
 		require.Equal(t, expected, readReply())
 	}
 }
+
+func TestNoDataCommandIsServedWhileUsersAreUnconfirmed(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startCommittingHarness(t).trackChanges()
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	client := h.connectSecureClient(directory.GetOperatorSource())
+	client.runScript("SET b 1 => +OK")
+	store.ConfirmUsersUntil(time.Time{})
+	store.ReloadFiles(slog.New(slog.DiscardHandler))
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	for _, command := range []string{"GET b", "MGET b", "EXISTS b", "SCAN 0", "EVAL_RO return(1) 1 b", "INCR b", "GET b"} {
+		client.runScript(command + " => -" + errUnconfirmedUsers.Error())
+	}
+}

@@ -25,10 +25,14 @@ func isRedirectOrOutage(reply []byte) bool {
 	return bytes.HasPrefix(reply, []byte("-MOVED ")) || bytes.HasPrefix(reply, []byte("-CLUSTERDOWN "))
 }
 
+func isRetryableRefusal(reply []byte) bool {
+	return isRedirectOrOutage(reply) || bytes.HasPrefix(reply, []byte("-TRYAGAIN "))
+}
+
 // failWatchAtRefusal returns a filter for an EXEC with watches that reports a retryable refusal as a failed watch.
 func failWatchAtRefusal(filter session.ReplyFilter) session.ReplyFilter {
 	return func(output, reply []byte) []byte {
-		if isRedirectOrOutage(reply) || bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) {
+		if isRetryableRefusal(reply) {
 			reply = resp.AppendNullArray(nil, resp.Version3)
 		}
 		return filter(output, reply)
@@ -71,4 +75,21 @@ func (c *connection) waitForWatch() bool {
 	}
 	c.SchedulePoll()
 	return true
+}
+
+// hideUsersRefusalFromWatcher answers a request that was refused for unconfirmed users. After such an error inside a
+// transaction, a library resends that without its WATCH.
+func (c *connection) hideUsersRefusalFromWatcher() {
+	c.SpendQuota(errorCost)
+	switch {
+	case c.transaction == nil: // The request was EXEC.
+		c.addReply(resp.AppendNullArray(nil, c.version))
+	case c.mode == modeTransaction:
+		c.transaction.hasRefusedCommand = true
+		c.addReply([]byte(queuedReply))
+	case c.node != nil:
+		c.addReply(c.node.AppendRefusal(nil, errUnconfirmedGatewayUsers.Error()))
+	default:
+		c.addReply(appendError(nil, errUnconfirmedGatewayUsers))
+	}
 }

@@ -1,12 +1,14 @@
 """A transaction of go-redis must execute although an earlier, unrelated Watch has failed.
 
 Trigger: that Watch is sent while the shard has no majority. Control: it has one.
+The variant other_slot, whose transaction has another slot than that Watch, passes.
 """
 
 from __future__ import annotations
 
 import signal
 import subprocess
+from functools import partial
 
 from clients_support import build_go_program
 from harness import (
@@ -34,7 +36,7 @@ import (
 
 func main() {
 	ctx, client := context.Background(), redis.NewClient(&redis.Options{Addr: os.Args[1], MaxRetries: -1, ReadTimeout: -1})
-	fmt.Println(client.Watch(ctx, func(*redis.Tx) error { return nil }, "card"))
+	fmt.Println(client.Watch(ctx, func(*redis.Tx) error { return nil }, os.Args[2]))
 	fmt.Scanln()
 	fmt.Println(client.Watch(ctx, func(transaction *redis.Tx) error {
 		_, err := transaction.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Incr(ctx, "counter").Err() })
@@ -44,7 +46,7 @@ func main() {
 """
 
 
-def check_transaction(trial: Trial) -> str:
+def check_transaction(first_key: str, trial: Trial) -> str:
     program = build_go_program(trial.directory, "watch", GO_PROGRAM)
     cluster = Cluster(trial, "--profile=fixed-1s")
     cluster.initialize_nodes()
@@ -63,7 +65,7 @@ def check_transaction(trial: Trial) -> str:
         raise SetupError("the gateway executes no write")
     if not trial.is_control:
         cluster.stop_nodes(stop_signal=signal.SIGKILL)
-    process = subprocess.Popen([program, f"{HOST}:{port}"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    process = subprocess.Popen([program, f"{HOST}:{port}", first_key], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     trial.exit_stack.callback(kill_process, process)
     assert process.stdout
     watch_result = process.stdout.readline().decode().strip()
@@ -81,4 +83,4 @@ def check_transaction(trial: Trial) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"default": check_transaction})
+    run_check(__doc__, {"default": partial(check_transaction, "{counter}card"), "other_slot": partial(check_transaction, "card")})
