@@ -215,14 +215,14 @@ func (r *Replica) isReceiverEpochCurrent() bool {
 	return r.receiver.term.GetEpoch() == r.core.GetTerm().GetEpoch()
 }
 
-// advanceReceiver drops an incomplete transfer whose sender no longer leads, or else stores the chunks of this iteration in
-// one job. It returns when it next has to run.
+// advanceReceiver drops an incomplete transfer whose sender no longer leads or whose index the log has committed, or else
+// stores the chunks of this iteration in one job. It returns when it next has to run.
 func (r *Replica) advanceReceiver() clock.Instant {
 	task := r.receiver.current
 	if task == nil || task.isComplete && r.isReceiverEpochCurrent() {
 		return clock.Never
 	}
-	if r.now >= task.deadline || r.receiver.term != r.core.GetTerm() {
+	if r.now >= task.deadline || r.receiver.term != r.core.GetTerm() || task.metadata.Index <= r.core.GetStatus().CommitIndex {
 		r.endReceive()
 		return clock.Never
 	}

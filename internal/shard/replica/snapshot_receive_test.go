@@ -54,3 +54,30 @@ func TestTakeoverCompletesSnapshotWhoseLastStepOutlastsElectionTimeout(t *testin
 		require.Equal(t, expectsElection, leader.GetStatus().Term > term)
 	}
 }
+
+// A delayed append can bring a follower past the snapshot that it is receiving, and the leader then ends the transfer.
+func TestFollowerDropsATransferThatItsLogHasOvertaken(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	follower := shard[2]
+	leader.options.Network = sendFunction(func(message *raft.Message) {
+		if message.To != follower.id {
+			leader.Send(message)
+		}
+	})
+	writeValues(t, shard, 1)
+	metadata := leader.core.DescribeApplied()
+	follower.ReceiveMessage(&raft.Message{
+		Type: raft.MessageSnapshot, From: leader.id, To: follower.id, Term: metadata.Term, History: leader.GetHistory(),
+		Snapshot: &raft.SnapshotChunk{TransferNumber: 1, Metadata: metadata},
+	})
+	runShard(shard, 100*time.Millisecond)
+	require.NotNil(t, follower.receiver.current)
+
+	leader.options.Network = leader
+	runShard(shard, time.Second)
+	require.Equal(t, metadata.Index, follower.GetStatus().AppliedIndex)
+	follower.RequestSnapshot(metadata.Index)
+	runShard(shard, time.Second)
+	require.Equal(t, metadata.Index, follower.GetStatus().SnapshotIndex)
+	require.Nil(t, follower.receiver.current)
+}
