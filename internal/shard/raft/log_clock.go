@@ -100,12 +100,18 @@ func (c *Core) GetEntryTimeLimit() LogTime {
 
 func (c *Core) advanceLogClock() { c.leader.logClock = c.computeLogClock(c.now) }
 
+// measureSlowerInterval returns the time from start to end on the clock that has advanced less.
+func measureSlowerInterval(start, end clock.Reading) time.Duration {
+	return min(end.Raw.Sub(start.Raw), end.Boot.Sub(start.Boot))
+}
+
 // computeLogClock returns the leader's logClock, advanced to now.
 func (c *Core) computeLogClock(now clock.Reading) logClock {
 	state := c.leader.logClock
-	interval := min(now.Raw.Sub(state.reading.Raw), now.Boot.Sub(state.reading.Boot))
-	// A caller may pass an older reading than an earlier call did. Returning to it would count the interval twice.
-	if interval < 0 && c.filterInterval(-interval) != 0 {
+	interval := measureSlowerInterval(state.reading, now)
+	// A caller may pass an older reading than an earlier call did. Returning to it would count the interval twice,
+	// unless the way back to state.reading is too long to count.
+	if interval < 0 && (c.filterInterval(-interval) != 0 || c.filterInterval(measureSlowerInterval(now, state.reading)) != 0) {
 		now = state.reading
 	}
 	interval = c.filterInterval(interval)

@@ -50,7 +50,7 @@ func (p *Permit) ComputeTime(now clock.Reading) (entryTime LogTime, isValid bool
 }
 
 func (p *Permit) computeAge(now clock.Reading) time.Duration {
-	return min(now.Raw.Sub(p.Reading.Raw), now.Boot.Sub(p.Reading.Boot))
+	return measureSlowerInterval(p.Reading, now)
 }
 
 // permits is the part of a delegation that outlasts its grant.

@@ -61,3 +61,17 @@ func TestPermitDoesNotCountAPauseOfTheLeaderTwice(t *testing.T) {
 	require.True(t, isValid)
 	require.InDelta(t, int64(expected), int64(actual), float64(time.Microsecond))
 }
+
+// A suspension, or a pause between the calls that read the two clocks, makes their intervals differ.
+func TestStaleReadingDoesNotAdvanceLogTimeIfTheClocksDiffer(t *testing.T) {
+	intervals := []time.Duration{0, time.Millisecond, 499 * time.Millisecond, 501 * time.Millisecond, time.Minute}
+	for _, rawInterval := range intervals {
+		for _, bootInterval := range intervals {
+			leader, start := newLeaderWithConfirmedTime(t)
+			newest := clock.Reading{Raw: start.Raw.Add(rawInterval), Boot: start.Boot.Add(bootInterval)}
+			expected := leader.AdvanceLogTime(newest)
+			leader.AdvanceLogTime(start)
+			require.Equal(t, expected, leader.AdvanceLogTime(newest), "rawInterval=%v, bootInterval=%v", rawInterval, bootInterval)
+		}
+	}
+}
