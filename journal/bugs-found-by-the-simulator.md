@@ -116,8 +116,11 @@ The checks are unchanged. A temporary print confirmed each cause.
 | 171966233 | A node has not replaced its diverged state | It had, within 61 ms. The check also waits until no node holds a request, and clients kept sending to removed nodes, which hold each for `request_timeout`. That moment came 68 ms after the limit |
 | 172000845 | A leader gave up its lease although no majority had a working disk | It had no lease. A pause of its clock had made three followers seem too fast, and the check read the lease one step earlier |
 
-## Two open seeds without a test
+## Two seeds of 700d7af9
 
-At commit 700d7af9, seed 1000090613381 misses the limit of a catch-up on a link that writes fill by 80%, and seed 1000090569721 that of reads without a leader.
-Later changes of the messages keep both from reaching their triggers, so `TestKnownIssueRareSeedsMissATimeLimit` skips them. That proves no fix.
-With each seed's settings, the failing check alone passed on a new shard in 305 and 9,920 runs, so neither has a scenario yet.
+Later changes of the messages keep both from reaching their triggers, so they were traced at that commit.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 1000090613381 | A late catch-up on a link that writes fill by 80% | [Two holders of a long tail released to each other](bugs/holders-of-a-long-tail-hand-over-forever.md) every 48 ms. With that fix, 949 such catch-ups on new shards passed |
+| 1000090569721 | 8 of 12 reads without a leader | [A restart check had not ended](bugs/unfinished-restart-check-stops-leaderless-reads.md), because the third node was recovering at the restart |

@@ -28,6 +28,8 @@ On processes with `fixed-1s`, a snapshot of 16 MiB at 400 KB/s gave a leader's r
 
 **Tests.** `TestRepeatedTakeoverWaitsLongerForALongTail` and `TestRepeatedTakeoverWaitsLongerForAChunk` fail without the fix.
 
-**Cost.** After several failed takeovers, a leader that can send but not receive during such a copy keeps its followers' promises for up to 21 s instead of 0.7 E.
+**Cost.** After several failed takeovers, a leader that can send but not receive during such a copy keeps its followers' promises for up to 10 s, or E if that is longer, instead of 0.7 E.
+It was 21 s, which broke P5. A follower that waits for a large message still sends probes, so the leader now steps down once no message of any kind has arrived from a majority for that time.
+`TestLeaderWithoutInputReleasesInTimeAfterFailedTakeovers` fails without that. The bound does not shrink with E, because neither does the queue of a narrow link; `TestKnownIssueLeaderWithoutInputReleasesLateWithAShortTimeout` shows the result with `fixed-1s`.
 
 **Open.** The failed takeovers take time, and a message that needs over 15 s can still restart without end. Larger limits would prolong the cost above, and smaller messages need a new peer protocol. `TestKnownIssueLongTailIsCommittedLateOnVeryNarrowLinks` shows the delay.

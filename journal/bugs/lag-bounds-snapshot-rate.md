@@ -16,6 +16,22 @@ On processes the copy now takes 8.7 s instead of 40 s, and the lease comes after
 
 **Cost.** With lag or a slow disk, a sender reads up to 24 MiB ahead of its window instead of 4 MiB.
 
-**Open.** If the leader is lost at the same moment, its promises and the election take 12 s, writing the snapshot 3.3 s, and the round trips of the first commit about 4 s. That leaves no time for a copy.
+## The snapshot was written only after the election
+
+A node now begins it when the leader is silent, and the answers to its probes show that it could win only with a voter that needs a snapshot. `TestSnapshotForATakeoverIsWrittenDuringTheElection` fails without that.
+**Cost:** a node that then loses the election, or gets a better majority, has written one snapshot too many.
+
+These are the simulator's seconds from the loss of the leader until the lease:
+
+| Data, MiB | 2 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|
+| Before | 20.7 | 22.7 | 21.5 | 23.9 | 26.8 |
+| Snapshot during the election | 19.8 | 20.9 | 21.5 | 22.4 | 23.8 |
+| Also a window of 2 MiB after the first chunk (not kept) | 18.6 | 20.0 | 20.9 | 20.9 | 23.8 |
+| Also a window of 12 MiB after the first chunk (not kept) | 18.6 | 19.4 | 19.1 | 20.3 | 21.4 |
+
+Neither window meets the limit with 32 MiB, and both would queue megabytes ahead of the heartbeats on a link whose rate is not known yet.
+
+**Open.** If the leader is lost at the same moment, its promises and the election take 12 s, and the round trips of the first commit about 4 s. That leaves time only for a copy of about 2 MiB.
 Only a lease before the first commit would meet the limit. That was rejected: a leader serves only after a majority has confirmed its state hash, which a node without the state cannot do, and L3 rests on that commit.
 `TestKnownIssueSnapshotDelaysTheLeaseOfALaggingMajority` shows it.

@@ -8,3 +8,10 @@ Much later, the leader fell silent, and the follower probed its peers before the
 The first answer after a peer's recovery now counts, and a follower whose check has timed out probes the missing voters at each heartbeat. With an interval of E/10, one seed still silenced the leader before the next probe; a window of one heartbeat remains. Ignoring such a commit was rejected, because it can be real evidence.
 
 `TestRestartCheckEndsWhenAMissingVoterReturns` fails without either part.
+
+## A peer that had answered while it recovered
+
+Seed 1000090569721 at 700d7af9 had this cause, and a scenario of it still failed. A probe requested entries only before a peer's first answer, which has none if that peer is recovering. If its next answer came only after the leader's silence, the follower learned of the commit without the entries, and abstained until its promise ended.
+Probes now request entries until a peer has answered with an intact log. `TestRestartedNodeCopiesEntriesOfAPeerThatWasRecovering` fails without that.
+
+**Open.** If the follower has missed more than one answer holds, 256 KiB, it still abstains until its promise ends. `TestKnownIssueUnfinishedRestartCheckStopsLeaderlessReads` shows it.

@@ -16,7 +16,7 @@ import (
 func electWinnerOnNarrowLinks(seed uint64, delay time.Duration) *Violation {
 	c := newCluster(seed, settings{
 		NodeCount: 5, PreferredLeader: 1, RebalanceDelay: 3 * time.Second, IsQuorumRead: true, RequestTimeout: 150 * time.Millisecond,
-		Timing:      raft.Timing{ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005, MaxClockPause: 700 * time.Millisecond, HeartbeatInterval: 25 * time.Millisecond},
+		Timing:      fixedTiming,
 		LinkLatency: 140 * time.Microsecond, DiskLatency: 2700 * time.Microsecond, Jitter: 2,
 		SegmentSize: 16 << 10, SnapshotLogSize: 4 << 20, RetainedLogSize: 1, SnapshotChunkSize: 64 << 10,
 	}, Options{})
@@ -61,7 +61,7 @@ func TestKnownIssueWinnerOnVeryNarrowLinksResumesLate(t *testing.T) {
 // journal/bugs/restart-wait-delays-lease.md
 func TestKnownIssueLongLoadDelaysTheLeaseOfALaggingMajority(t *testing.T) {
 	t.Parallel()
-	for _, loadDuration := range []time.Duration{8 * time.Second, 11 * time.Second} {
+	for _, loadDuration := range []time.Duration{6 * time.Second, 8 * time.Second, 11 * time.Second} {
 		forEachRestartShard(t, 5, func(c *cluster) {
 			restartLaggingMajority(c, loadDuration)
 			require.False(t, c.runUntil(c.scaleTimeout(2), c.hasServingNode), "seed %d", c.seed)
@@ -77,14 +77,35 @@ func TestKnownIssueLongTailIsCommittedLateOnVeryNarrowLinks(t *testing.T) {
 	require.False(t, commitsLongTail(t, timing, 30e3, 2*timing.ElectionTimeout))
 }
 
+// journal/bugs/holders-of-a-long-tail-hand-over-forever.md
+func TestKnownIssueLeaderWithoutInputReleasesLateWithAShortTimeout(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureOutageOfLeaderWithoutInput(t, fixedTiming, 0), 2*fixedTiming.ElectionTimeout)
+	duration := measureOutageOfLeaderWithoutInput(t, fixedTiming, 7)
+	require.Greater(t, duration, 2*fixedTiming.ElectionTimeout)
+	require.Less(t, duration, 11*time.Second)
+}
+
+// journal/bugs/unfinished-restart-check-stops-leaderless-reads.md
+func TestKnownIssueUnfinishedRestartCheckStopsLeaderlessReads(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		forEachRestartShard(t, 3, func(c *cluster) {
+			c.cutPair(c.nodes[1], c.nodes[2])
+			if isRestarted {
+				c.nodes[1].endProcess(exitKill, 0)
+			}
+			// One answer to a probe cannot hold these writes.
+			require.Equal(t, !isRestarted, readsAfterMissedWrites(t, c, 3, 200<<10), "seed %d, isRestarted %t", c.seed, isRestarted)
+		})
+	}
+}
+
 // journal/bugs/lag-bounds-snapshot-rate.md
 func TestKnownIssueSnapshotDelaysTheLeaseOfALaggingMajority(t *testing.T) {
 	t.Parallel()
 	runWithOutdatedMinority(t, raft.NewDefaultTiming(), 32<<20, func(c *cluster) {
-		c.nodes[0].endProcess(exitPowerLoss, never)
-		c.nodes[4].endProcess(exitPowerLoss, never)
-		c.healLinks()
-		c.lagAllNodes(reportedLoopLag)
+		loseLeaderUnderLag(c)
 		require.False(t, c.runUntil(c.scaleTimeout(2), c.hasServingNode))
 		c.requireService(t, c.scaleTimeout(2))
 	})
@@ -184,18 +205,14 @@ func TestKnownIssueOnsetOfLagInterruptsTheLeaseOfTheFastProfile(t *testing.T) {
 	}
 }
 
-// A change of any message changes what a seed does, so one that passes proves no fix, and is skipped. A sweep finds others.
+// A change of any message changes what a seed does, so a pass proves no fix, and is skipped. The winner of this seed has slow and
+// narrow links, as in TestKnownIssueWinnerOnVeryNarrowLinksResumesLate.
 func TestKnownIssueRareSeedsMissATimeLimit(t *testing.T) {
 	t.Parallel()
-	for name, seed := range map[string]uint64{
-		"catch-up on a full link": 1000090613381, "leader with three faults": 1000090573743, "reads without a leader": 1000090569721,
-	} {
-		t.Run(name, func(t *testing.T) {
-			violation := Run(seed, Options{}).Violation
-			if violation == nil {
-				t.Skipf("seed %d no longer reaches the trigger", seed)
-			}
-			require.Equal(t, CheckLiveness, violation.Check, "%v", violation)
-		})
+	const seed = 1000090573743
+	violation := Run(seed, Options{}).Violation
+	if violation == nil {
+		t.Skipf("seed %d no longer reaches the trigger", seed)
 	}
+	require.Equal(t, CheckLiveness, violation.Check, "%v", violation)
 }

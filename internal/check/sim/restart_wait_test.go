@@ -209,3 +209,38 @@ func TestLoadingPeerDoesNotInterruptTheLeaseOfARestartedMajority(t *testing.T) {
 		require.False(t, c.runUntil(loadDuration, func() bool { return !c.hasServingNode() }), "seed %d", c.seed)
 	})
 }
+
+// readsAfterMissedWrites starts with node 2 cut off from node 3. It commits writes without node 2, silences the leader,
+// connects the two others, and reports whether node 3 answers a read before the election.
+func readsAfterMissedWrites(t *testing.T, c *cluster, writeCount, valueSize int) bool {
+	leader := c.nodes[0]
+	c.runFor(c.scaleTimeout(2))
+	require.True(t, leader.isServing(), "seed %d", c.seed)
+	c.cutPair(leader, c.nodes[1])
+	for index := range writeCount {
+		c.sendWrite(&writeAttempt{write: c.registerWrite(newSetCommand(fmt.Sprint("bulk-", index), make([]byte, valueSize))), node: leader})
+		c.runFor(c.scaleTimeout(0.02))
+	}
+	c.healLinks()
+	c.partitionSide([]*node{leader}, never)
+	c.runFor(c.scaleTimeout(0.5))
+	return c.tryReadOnNode(c.nodes[2])
+}
+
+func TestRestartedNodeCopiesEntriesOfAPeerThatWasRecovering(t *testing.T) {
+	t.Parallel()
+	forEachRestartShard(t, 3, func(c *cluster) {
+		restarted, wiped := c.nodes[1], c.nodes[2]
+		wiped.endProcess(exitPowerLoss, 0)
+		wiped.isDamaged = true
+		wiped.disk.Wipe(dataDirectory)
+		restarted.endProcess(exitKill, 0)
+		c.interceptMessage = func(message *raft.Message, _ []byte) bool {
+			return message.From == wiped.id && message.To == restarted.id && message.Type == raft.MessageProbeResponse && !message.ProbeResponse.IsRecovering
+		}
+		c.runFor(c.scaleTimeout(1))
+		c.cutPair(restarted, wiped)
+		c.interceptMessage = nil
+		require.True(t, readsAfterMissedWrites(t, c, 1, 1), "seed %d", c.seed)
+	})
+}

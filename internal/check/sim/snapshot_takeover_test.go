@@ -11,6 +11,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
+// fixedTiming is that of the profile fixed-1s.
+var fixedTiming = raft.Timing{ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005, MaxClockPause: 700 * time.Millisecond, HeartbeatInterval: 25 * time.Millisecond}
+
 // runSnapshotTakeover runs check once nodes 1 and 2 hold the data, node 3 is down, and nodes 4 and 5 need a snapshot at linkRate.
 func runSnapshotTakeover(t *testing.T, timing raft.Timing, dataSize int, linkRate float64, check func(c *cluster)) {
 	t.Helper()
@@ -107,7 +110,6 @@ func TestTakeoverKeepsItsTermWhileAMajorityStoresChunks(t *testing.T) {
 // One chunk outlasts the promise, the quorum timeout or the whole election timeout.
 func TestRepeatedTakeoverWaitsLongerForAChunk(t *testing.T) {
 	const dataSize = 4 << 20
-	fixedTiming := raft.Timing{ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005, MaxClockPause: 700 * time.Millisecond, HeartbeatInterval: 25 * time.Millisecond}
 	for linkRate, timing := range map[float64]raft.Timing{400e3: fixedTiming, 100e3: fixedTiming, 30e3: raft.NewDefaultTiming()} {
 		t.Run(fmt.Sprint(linkRate), func(t *testing.T) {
 			t.Parallel()
@@ -124,4 +126,57 @@ func TestLaggingMajorityCopiesItsSnapshotWithinTwoTimeouts(t *testing.T) {
 		c.lagAllNodes(reportedLoopLag)
 		c.requireService(t, c.scaleTimeout(2))
 	})
+}
+
+// loseLeaderUnderLag follows runWithOutdatedMinority. Every remaining majority includes node 4.
+func loseLeaderUnderLag(c *cluster) {
+	c.nodes[0].endProcess(exitPowerLoss, never)
+	c.nodes[4].endProcess(exitPowerLoss, never)
+	c.healLinks()
+	c.lagAllNodes(reportedLoopLag)
+}
+
+func TestSnapshotForATakeoverIsWrittenDuringTheElection(t *testing.T) {
+	t.Parallel()
+	for _, needsSnapshot := range []bool{true, false} {
+		runWithOutdatedMinority(t, raft.NewDefaultTiming(), 2<<20, func(c *cluster) {
+			if !needsSnapshot {
+				c.checkConvergence()
+				c.runFor(c.scaleTimeout(2))
+			}
+			loseLeaderUnderLag(c)
+			deadline, path := c.now+c.scaleTimeout(2), getEventPath(raft.EventSnapshotTaken)
+			previousCount := c.paths[path]
+			require.True(t, c.runUntil(deadline-c.now, func() bool { return c.findLeader() != nil }), c.describeNodes())
+			require.Equal(t, needsSnapshot, c.paths[path] > previousCount, "a snapshot preceded the election")
+			c.requireService(t, deadline-c.now)
+		})
+	}
+}
+
+// measureOutageOfLeaderWithoutInput lets failedCount takeovers fail on narrow links. It then restores the
+// bandwidth, drops the messages to the next leader, and returns the time until another node serves.
+func measureOutageOfLeaderWithoutInput(t *testing.T, timing raft.Timing, failedCount int) (duration time.Duration) {
+	runSnapshotTakeover(t, timing, 1<<20, 1e9, func(c *cluster) {
+		c.interceptMessage = func(message *raft.Message, _ []byte) bool { return message.Type == raft.MessageSnapshot }
+		electionCount := len(c.leaders) + failedCount + 1
+		require.True(t, c.runUntil(time.Hour, func() bool { return len(c.leaders) == electionCount }), c.describeNodes())
+		c.runFor(c.scaleTimeout(0.1))
+		leader, start := c.findLeader(), c.now
+		c.cutLinks(never, func(_, to *node) bool { return to == leader })
+		c.interceptMessage = nil
+		require.True(t, c.runUntil(time.Minute, c.hasServingNode), c.describeNodes())
+		duration = c.now - start
+	})
+	return duration
+}
+
+func TestLeaderWithoutInputReleasesInTimeAfterFailedTakeovers(t *testing.T) {
+	t.Parallel()
+	for _, timing := range []raft.Timing{raft.NewDefaultTiming(), newAdaptiveTiming()} {
+		for failedCount := range 7 {
+			duration := measureOutageOfLeaderWithoutInput(t, timing, failedCount)
+			require.Less(t, duration, 2*timing.ElectionTimeout, "min_election_timeout %v, failedCount %d", timing.GetMinElectionTimeout(), failedCount)
+		}
+	}
 }

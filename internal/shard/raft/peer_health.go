@@ -81,6 +81,14 @@ func (t peerTable) hasSignal(id NodeID, signal peerSignal, since clock.Instant) 
 	return peer != nil && peer.hasSignal(signal, since)
 }
 
+// getSignalTime returns beginning if the peer id has no such signal.
+func (t peerTable) getSignalTime(id NodeID, signal peerSignal) clock.Instant {
+	if peer := t.findPeer(id); peer != nil {
+		return peer.times[signal]
+	}
+	return beginning
+}
+
 func (t peerTable) clearSignal(signal peerSignal) {
 	for index := range t {
 		t[index].times[signal] = beginning

@@ -37,13 +37,13 @@ func (s logSuffix) getLastPosition() Position {
 	return Position{Index: last.Index, Term: last.Term}
 }
 
-// newProbe requests entries only up to the first answer of peer, because no rollback erased later ones.
+// newProbe requests entries only up to the first answer in which peer is not recovering, because no rollback erased later ones.
 // After that answer, a node that has a leader receives them from the leader.
 func (g *restartGuard) newProbe(peer NodeID) *Probe {
 	probe := &Probe{Nonce: g.nonce, SendTime: max(g.now.Raw, 0), Last: g.log.getLastPosition(), Committed: g.log.getPosition(g.log.commit)}
 	if g.check != nil {
-		peerLog, hasAnswered := g.check.logs[peer]
-		probe.RequestsEntries = !hasAnswered || probe.Last.IsBefore(peerLog) && g.host.GetLeader() == None && !g.isCopyRedundant(peer)
+		peerLog := g.check.logs[peer]
+		probe.RequestsEntries = !g.check.intact.containsNode(peer) || probe.Last.IsBefore(peerLog) && g.host.GetLeader() == None && !g.isCopyRedundant(peer)
 	}
 	return probe
 }

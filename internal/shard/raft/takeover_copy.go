@@ -14,6 +14,8 @@ import (
 const (
 	// MaxCopyTimeout bounds that growth, unless the election timeout is longer.
 	MaxCopyTimeout = 30 * time.Second
+	// minCopySilenceTimeout allows for the queue of a narrow link, which does not scale with the election timeout.
+	minCopySilenceTimeout = 10 * time.Second
 	// minFailedTakeoverCount lets the first leaders hand over, because only their own links may be narrow.
 	minFailedTakeoverCount = 2
 	maxCopyTimeoutShift    = 8
@@ -34,6 +36,28 @@ func (l *raftLog) countUncommittedTerms() (termCount int) {
 func (l *leaderState) needsSnapshotForTakeover() bool {
 	return l.log.commit < l.firstIndex && slices.ContainsFunc(l.followers, l.isBehindLog) &&
 		!l.isMajority(true, func(follower *progress) bool { return l.isResponsive(follower) && !l.isBehindLog(follower) })
+}
+
+// ExpectsSnapshotForTakeover reports whether the leader is silent, and the answers to this node's probes show that it
+// could be elected, but only by a majority that includes a voter whose log ends before GetLogBase.
+func (c *Core) ExpectsSnapshotForTakeover() bool {
+	return c.leader == nil && c.GetOutage().IsLeaderSilent && c.election.needsVoterBehindLog()
+}
+
+func (e *election) needsVoterBehindLog() bool {
+	membership, voterCount, behindCount := e.log.getMembership(), e.countOwnVote(), 0
+	since := e.now.Raw.Add(-e.scaleCurrentTimeout(supportTimeoutDivisor))
+	for peer, position := range e.peerLogs {
+		if e.log.getLastPosition().IsBefore(position) {
+			return false
+		}
+		if membership.IsVoter(peer) && e.peers.hasSignal(peer, signalCanVote, since) {
+			if voterCount++; position.Index < e.log.base.Index {
+				behindCount++
+			}
+		}
+	}
+	return voterCount >= membership.CountQuorum() && voterCount-behindCount < membership.CountQuorum()
 }
 
 // needsLongTailForTakeover reports whether earlier takeovers have failed, and this one waits for a long tail in flight.
@@ -81,7 +105,10 @@ func (l *leaderState) getCopyDeadline() clock.Instant {
 		return max(follower.lastResponse, follower.delivered.time)
 	})
 	// The first append of a long tail precedes every answer of the term.
-	return max(answerTime, l.quorum.time).Add(timing.scaleToPromise(timing.ComputeQuorumTimeout(), timeout))
+	deadline := max(answerTime, l.quorum.time).Add(timing.scaleToPromise(timing.ComputeQuorumTimeout(), timeout))
+	// A follower that waits for one large message still probes before its promise ends, so only a broken link is silent for longer.
+	contactTime := computeQuorumValue(l, l.now.Raw, func(follower *progress) clock.Instant { return l.peers.getSignalTime(follower.id, signalHeard) })
+	return min(deadline, max(contactTime, answerTime, l.quorum.time).Add(max(timing.ElectionTimeout, minCopySilenceTimeout)))
 }
 
 // getTakeoverTimeout returns for how long a takeover may make no progress.

@@ -87,6 +87,10 @@ func (r *Replica) advanceSenders() clock.Instant {
 		}
 		return isObsolete
 	})
+	// The election leaves time to write the snapshot that its winner must send.
+	if r.core.ExpectsSnapshotForTakeover() && r.snapshots.newestIndex < r.core.GetLogBase() {
+		r.snapshots.isRequested = true
+	}
 	if !r.core.IsLeader() || r.isStateDisputed() {
 		return clock.Never
 	}
