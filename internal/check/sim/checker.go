@@ -39,6 +39,9 @@ type checker struct {
 	programs     programChecker
 	payments     paymentChecker
 	feed         feedChecker
+	// unixExpiry is the model at the last version. It stays zero without usesUnixExpiry.
+	unixExpiry     unixExpiryModel
+	usesUnixExpiry bool
 	// moves is nil unless the shard is part of a moveWorld, which then checks the feed.
 	moves *shardChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
@@ -49,15 +52,17 @@ type checker struct {
 
 // epochStart describes the snapshot with which an epoch begins.
 type epochStart struct {
-	index raft.Index
-	state modelState
+	index      raft.Index
+	state      modelState
+	unixExpiry unixExpiryModel
 	// seeds have applied their whole logs, which may differ from what the old epoch commits.
 	seeds []*node
 }
 
 type committedEntry struct {
 	raft.Entry
-	version version
+	version    version
+	unixExpiry unixExpiryModel
 	// stateHash is valid if hashSource is not nil.
 	stateHash  uint64
 	hashSource *node
@@ -148,8 +153,8 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 	}
 	if next := c.nextEpoch; next != nil && entry.Index > next.index {
 		// The epoch serves from now on, so no state of an earlier one may be read any more.
-		c.states = append(c.states, next.state)
-		c.committed = []committedEntry{{Entry: raft.Entry{Index: next.index}, version: c.getLastVersion()}}
+		c.states, c.unixExpiry = append(c.states, next.state), next.unixExpiry
+		c.committed = []committedEntry{{Entry: raft.Entry{Index: next.index}, version: c.getLastVersion(), unixExpiry: c.unixExpiry}}
 		c.payments = newPaymentChecker(c.payments.ledgers, c.getLastVersion())
 		c.observedVersion, c.nextEpoch = c.getLastVersion(), nil
 	} else if next != nil && slices.Contains(next.seeds, n) {
@@ -188,6 +193,7 @@ func (c *cluster) checkState(n *node) {
 		expected.stateHash, expected.hashSource = status.StateHash, n
 		c.checkRetention(n, expected)
 		c.checkBalances(n, expected)
+		c.checkUnixExpiry(n, expected)
 		if actual := readModelKeys(n.process.replica.GetState()); actual != c.states[expected.version] {
 			c.reportViolation(CheckEqualState, "%v holds %q at index %d, expected %q", n, actual, expected.Index, c.states[expected.version])
 		}
@@ -227,7 +233,7 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 	c.checkLogTime(entry)
 	c.checkConfirmation(n, entry)
 	// A fault may flip a bit in the data of the node.
-	recorded := committedEntry{Entry: *entry, version: c.getLastVersion()}
+	recorded := committedEntry{Entry: *entry, version: c.getLastVersion(), unixExpiry: c.unixExpiry}
 	recorded.Data = bytes.Clone(entry.Data)
 	c.committed = append(c.committed, recorded)
 }
@@ -248,6 +254,8 @@ func (c *cluster) recordExecution(entry *raft.Entry, encoded []byte) {
 		request.firstVersion, request.expected = request.lastVersion, c.executeProgram(request.program, entry, &state)
 	} else if request.payment != nil {
 		c.recordPayment(request, entry.Time)
+	} else if string(request.command.Keys[0]) == unixExpiryKey {
+		request.firstVersion, request.expected = request.lastVersion, c.executeUnixExpiryWrite(&request.command)
 	} else if request.executionCount == 1 {
 		request.firstVersion, request.expected = request.lastVersion, state.executeCommand(&request.command)
 	} else {

@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
 
 // machineImage is a block-level snapshot of a volume that holds both the data directory and the shared logs.
 type machineImage struct {
@@ -9,15 +13,15 @@ type machineImage struct {
 }
 
 type sharedLogImage struct {
-	path  string
-	image vfs.Image
+	*retainedLog
+	capturedMarkers []string
+	image           vfs.Image
 }
 
 func (n *node) captureMachineImage() machineImage {
 	captured := machineImage{directory: n.disk.CaptureImage(dataDirectory)}
 	for _, s := range n.services {
-		path := s.log.GetReference().Path
-		captured.sharedLogs = append(captured.sharedLogs, sharedLogImage{path, s.volume.CaptureImage(path)})
+		captured.sharedLogs = append(captured.sharedLogs, sharedLogImage{s.retained, slices.Clone(s.retained.markers), s.volume.CaptureImage(s.retained.path)})
 	}
 	return captured
 }
@@ -28,7 +32,10 @@ func (n *node) rollBackMachine(image machineImage) {
 	n.echoedReport = echoedReport{}
 	n.dropLogEnds()
 	n.disk.RollBack(dataDirectory, image.directory)
-	for _, log := range image.sharedLogs {
-		n.disk.GetServiceVolume().RollBack(log.path, log.image)
+	for _, captured := range image.sharedLogs {
+		n.disk.GetServiceVolume().RollBack(captured.path, captured.image)
+		if captured.markers = slices.Clone(captured.capturedMarkers); !slices.Contains(n.retainedLogs, captured.retainedLog) {
+			n.retainedLogs = append(n.retainedLogs, captured.retainedLog)
+		}
 	}
 }

@@ -263,7 +263,7 @@ func (d *majorityLoss) seedEpoch(seed *node, epoch raft.Epoch, last raft.Positio
 	if d.backup == nil && expected != nil && expected.Term == last.Term && state != d.states[expected.version] {
 		d.reportViolation(CheckDurability, "%v seeds the epoch with %q, expected %q", seed, state, d.states[expected.version])
 	}
-	next.state = state
+	next.state, next.unixExpiry = state, readUnixExpiryKey(seed.process.replica.GetState())
 	return nil
 }
 

@@ -34,6 +34,7 @@ type node struct {
 	disk    *vfs.Memory
 	// services holds the running processes of the machine service, oldest first.
 	services      []*serviceProcess
+	retainedLogs  []*retainedLog
 	offeredGrants map[raft.GrantID]offeredGrant
 	echoedReport  echoedReport
 
@@ -101,6 +102,8 @@ type process struct {
 	sequencing sequencing
 
 	hasLoaded bool
+	// hasReleasedLogs is true once the process needs no shared log but that of service.
+	hasReleasedLogs bool
 	// isLastToRecover is true once a recovery has begun after the end of all other processes with this ID.
 	isLastToRecover bool
 	// wonTerm is the last term that this process won.
@@ -319,6 +322,7 @@ func (n *node) runIteration() {
 	c.checkLease(n)
 	n.checkBatchReport()
 	n.recordLogEnd()
+	p.updateLogUsers()
 	p.runSessions()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)

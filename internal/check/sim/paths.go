@@ -73,6 +73,7 @@ func listRequiredPaths() []Path {
 	paths = append(paths, transactionPaths...)
 	paths = append(paths, feedPaths...)
 	paths = append(paths, programPaths...)
+	paths = append(paths, unixExpiryPaths...)
 	paths = append(paths, listPaymentPaths()...)
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))

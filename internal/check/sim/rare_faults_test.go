@@ -20,6 +20,7 @@ type rareFault struct {
 
 // rareFaults is indexed by the planted defect that the fault must expose.
 var rareFaults = map[string]rareFault{
+	"named-log-released":   {1, (*faultGenerator).crashAfterServiceRestart},
 	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
 	"permit-reading-stale": {1, (*faultGenerator).pauseLeaderAfterClockReadings},
 	"promise-forgotten":    {1, (*faultGenerator).restartFollowersOfCutLeader},
@@ -31,6 +32,21 @@ var rareFaults = map[string]rareFault{
 			i.restartFollowersOfCutLeader()
 		}
 	}},
+}
+
+// crashAfterServiceRestart offers each node a new shared log, and ends it before its own log has the entries of the previous one.
+func (i *faultGenerator) crashAfterServiceRestart() {
+	i.openGrants()
+	span := i.computeCommitTime()
+	for _, n := range i.nodes {
+		n.stallDiskFor(2 * span)
+		n.getService().killProcess(0)
+	}
+	i.runFor(span)
+	for _, n := range i.nodes {
+		n.endProcess(exitPowerLoss, 0)
+	}
+	i.checkConvergence()
 }
 
 // stepClocksOfPausedLeader lets the service see a step of both clocks before its leader can revoke the permit.

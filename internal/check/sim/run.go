@@ -81,7 +81,7 @@ func Run(seed uint64, options Options) Result {
 	options.UsesSequencing = options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%4 == 0
 	options.UsesService = options.UsesService || options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%2 == 0
 	c := newCluster(seed, drawSettings(seed), options)
-	c.programs = drawProgramChecker(seed)
+	c.programs, c.usesUnixExpiry = drawProgramChecker(seed), drawUnixExpiryUse(seed)
 	defer c.closeNodes()
 	var result Result
 	result.Violation = c.catchViolation(func() {

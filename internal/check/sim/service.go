@@ -20,6 +20,7 @@ type serviceProcess struct {
 	node          *node
 	volume        *vfs.Memory
 	log           *storage.SharedLog
+	retained      *retainedLog
 	service       *service.Service
 	commits       *grant.CommitTable
 	logBlockCount int64
@@ -54,6 +55,7 @@ func (n *node) startService() {
 
 func (n *node) startServiceWithLog(blockCount int64) {
 	c, s := n.cluster, &serviceProcess{node: n, logBlockCount: blockCount, volume: n.disk.GetServiceVolume()}
+	n.removeUnusedLogs()
 	log, err := storage.CreateSharedLog(storage.SharedLogOptions{
 		FS: s.volume, ParentDirectory: "service", ID: c.random.Uint64() | 1, FileSize: blockCount * vfs.BlockSize,
 	})
@@ -63,6 +65,8 @@ func (n *node) startServiceWithLog(blockCount int64) {
 	}
 	c.writeTrace("%v starts a service with %s", n, log.GetReference().Path)
 	s.log, s.commits, n.services = log, &grant.CommitTable{WakeService: s.wakeProcess}, append(n.services, s)
+	s.retained = &retainedLog{volume: s.volume, path: log.GetReference().Path}
+	n.retainedLogs = append(n.retainedLogs, s.retained)
 	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, FinishWrite: finishStreamWrite, UpdateAlarm: s.updateAlarm, Logger: slog.New(storageLogHandler{n})})
 	n.attachService()
 }
@@ -73,6 +77,7 @@ func (n *node) attachService() {
 	n.postTask(func() {
 		var reference storage.SharedLogReference
 		if n.process.service = s; s != nil {
+			n.process.addNodeUser(s)
 			reference = s.log.GetReference()
 			reference.Path = path.Join("..", reference.Path)
 		}

@@ -4,6 +4,7 @@ package sim
 func ListServicePaths() []Path {
 	paths := []Path{
 		pathServiceAck, pathServiceRound, pathServiceRefusal, pathGrantsReopened, pathReaderRound, pathQuorumSharedRead,
+		pathSharedLogDeleted, pathUnreleasedSharedLogKept,
 		pathSharedBatchSynced, "storage/replaying-entries-of-the-shared-log", "storage/the-machine-service-has-not-synced-a-write-in-time",
 	}
 	for _, injected := range serviceFaults {

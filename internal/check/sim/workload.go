@@ -79,6 +79,7 @@ func (w *workload) drawPipeline(writeCount int) (requests []request) {
 		}
 		requests = append(requests, w.newAttempt(w.registerWrite(w.drawCommand()), 0))
 		requests = append(requests, w.drawPayments()...)
+		requests = append(requests, w.drawUnixExpiryWrites()...)
 	}
 }
 
@@ -134,7 +135,7 @@ func (w *workload) drawCommand() kv.Command {
 		filler := append(text, bytes.Repeat([]byte{'.'}, w.random.IntN(maxFillerSize))...)
 		command := newSetCommand(fillerPrefix+strconv.Itoa(w.random.IntN(fillerCount)), filler)
 		if w.random.drawBool(0.2) {
-			command.TTL = w.random.drawLogUniform(time.Millisecond, w.scaleTimeout(0.2))
+			command.TTL, command.UnixExpiry = w.random.drawLogUniform(time.Millisecond, w.scaleTimeout(0.2)), w.drawUnixExpiry()
 		}
 		return command
 	}

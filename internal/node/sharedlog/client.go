@@ -93,7 +93,7 @@ func (c *Client) UpdateLogUsers() {
 	case a == nil || a.isReported:
 	case !c.UsesOwnLog && !a.isAddingUser:
 		a.isAddingUser = true
-		c.runUserJob(func(id storage.DirectoryID) error { return addUser(a.log.Path, formatDirectoryUser(id)) }, func() {
+		c.runUserJob(func(id storage.DirectoryID) error { return addUser(a.log.Path, FormatDirectoryUser(id)) }, func() {
 			if a.hasUser = true; c.attached == a {
 				c.store.AttachService(a.relativeLog)
 			}

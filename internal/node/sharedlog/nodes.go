@@ -40,7 +40,7 @@ func (s *Server) sendLoad(conn *servicelink.Conn) {
 
 func (s *Server) offerLog(conn *servicelink.Conn) {
 	reference := s.active.GetReference()
-	s.runJob(func() error { return addUser(reference.Path, formatNodeUser(conn.Node)) }, func() {
+	s.runJob(func() error { return addUser(reference.Path, FormatNodeUser(conn.Node)) }, func() {
 		// A failure ends only that connection.
 		_ = conn.SendMessage(servicelink.Message{Kind: kindAlarm, Files: []*os.File{s.active.alarm.file}})
 		_ = conn.SendMessage(servicelink.Message{Kind: kindLog, Payload: encodeReference(reference), Files: []*os.File{s.ownSignal}})
@@ -117,7 +117,7 @@ func (h *nodeHandler) releaseEarlierLogs(message servicelink.Message) error {
 	}
 	s.loop.Post(func() {
 		if s.active != nil && s.active.GetReference() == reference {
-			go removeUser(s.active.earlierLogs, formatNodeUser(h.conn.Node))
+			go removeUser(s.active.earlierLogs, FormatNodeUser(h.conn.Node))
 		}
 	})
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -29,9 +30,14 @@ const (
 	releasePrefix       = "released-directory-"
 )
 
-func formatNodeUser(node raft.NodeID) string { return fmt.Sprint(userPrefix, node) }
+// FormatNodeUser returns the name of the user that the service adds for node.
+func FormatNodeUser(node raft.NodeID) string { return fmt.Sprint(userPrefix, node) }
 
-func formatDirectoryUser(id storage.DirectoryID) string { return directoryUserPrefix + id.String() }
+// FormatDirectoryUser returns the name of the user that a node adds for the data directory id.
+func FormatDirectoryUser(id storage.DirectoryID) string { return directoryUserPrefix + id.String() }
+
+// FormatReleaseMarker returns the name of the marker with which the data directory id releases a log.
+func FormatReleaseMarker(id storage.DirectoryID) string { return releasePrefix + id.String() }
 
 func addUser(logPath, user string) error {
 	if err := os.WriteFile(filepath.Join(logPath, user), nil, 0o600); err != nil {
@@ -51,9 +57,9 @@ func removeUser(logPaths []string, user string) {
 // releaseDirectory records that the data directory id names none of the logs.
 func releaseDirectory(logPaths []string, id storage.DirectoryID) {
 	for _, path := range logPaths {
-		markerPath := filepath.Join(path, releasePrefix+id.String())
+		markerPath := filepath.Join(path, FormatReleaseMarker(id))
 		// The rename needs no free inode.
-		if os.Rename(filepath.Join(path, formatDirectoryUser(id)), markerPath) == nil || createMarker(markerPath) == nil {
+		if os.Rename(filepath.Join(path, FormatDirectoryUser(id)), markerPath) == nil || createMarker(markerPath) == nil {
 			removeUnusedLog(path)
 		}
 	}
@@ -70,7 +76,7 @@ func createMarker(path string) error {
 
 // ForgetNode removes the user of node, which has been removed from its shard, from the logs in directory.
 func ForgetNode(directory string, node raft.NodeID) {
-	removeUser(listLogs(directory), formatNodeUser(node))
+	removeUser(listLogs(directory), FormatNodeUser(node))
 }
 
 // removeUnusedLogs also reports each log whose only users are data directories that were set aside or deleted.
@@ -106,18 +112,26 @@ func removeUnusedLog(path string) (hasUnreleasedRecords bool) {
 		return false
 	}
 	names, err := directory.Readdirnames(-1)
-	if err != nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, userPrefix) }) {
+	if err != nil {
 		return false
 	}
-	// No node can replay a log whose creation or deletion was interrupted.
-	ids, err := storage.ListSharedLogDirectories(vfs.OS, path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) ||
-		slices.ContainsFunc(ids, func(id storage.DirectoryID) bool { return !slices.Contains(names, releasePrefix+id.String()) }) {
-		return true
+	if hasUser, hasUnreleasedRecords := CheckLogUse(vfs.OS, path, names); hasUser || hasUnreleasedRecords {
+		return hasUnreleasedRecords
 	}
 	_ = os.RemoveAll(path)
 	if bootRecordPath, err := vfs.GetVolatilePath(filepath.Base(path)); err == nil {
 		_ = os.Remove(bootRecordPath)
 	}
 	return false
+}
+
+// CheckLogUse examines the log at path, which has no writer and the files names. It may be deleted if both results are false.
+func CheckLogUse(fileSystem vfs.FS, path string, names []string) (hasUser, hasUnreleasedRecords bool) {
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, userPrefix) }) && !defect.SharedLogUsersIgnored {
+		return true, false
+	}
+	// No node can replay a log whose creation or deletion was interrupted.
+	ids, err := storage.ListSharedLogDirectories(fileSystem, path)
+	return false, err != nil && !errors.Is(err, fs.ErrNotExist) ||
+		slices.ContainsFunc(ids, func(id storage.DirectoryID) bool { return !slices.Contains(names, FormatReleaseMarker(id)) })
 }

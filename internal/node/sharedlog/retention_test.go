@@ -28,10 +28,10 @@ func TestNewLogKeepsEveryLogOfAReplacedDirectory(t *testing.T) {
 	}
 	var orphanPaths []string
 	for index := range replacementCount {
-		orphanPaths = append(orphanPaths, createLog(index+1, formatDirectoryUser(storage.DirectoryID{byte(index)}), formatNodeUser(1)))
+		orphanPaths = append(orphanPaths, createLog(index+1, FormatDirectoryUser(storage.DirectoryID{byte(index)}), FormatNodeUser(1)))
 	}
 	ForgetNode(directory, 1)
-	usedPath, unusedPath := createLog(replacementCount+1, formatNodeUser(2)), createLog(replacementCount+2)
+	usedPath, unusedPath := createLog(replacementCount+1, FormatNodeUser(2)), createLog(replacementCount+2)
 
 	var output strings.Builder
 	log := &activeLog{}
@@ -53,7 +53,7 @@ func TestLogIsKeptUntilEachDirectoryWithRecordsHasReleasedIt(t *testing.T) {
 	for name, removeNodeUser := range map[string]func(directory string){
 		"start on an empty directory": func(directory string) {
 			releaseDirectory(listLogs(directory), emptyID)
-			removeUser(listLogs(directory), formatNodeUser(1))
+			removeUser(listLogs(directory), FormatNodeUser(1))
 		},
 		"removal of the node": func(directory string) { ForgetNode(directory, 1) },
 	} {
@@ -62,7 +62,7 @@ func TestLogIsKeptUntilEachDirectoryWithRecordsHasReleasedIt(t *testing.T) {
 			log, err := storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: directory, ID: rand.Uint64() | 1, FileSize: 256 << 10})
 			require.NoError(t, err)
 			path := log.GetReference().Path
-			require.NoError(t, addUser(path, formatNodeUser(1)))
+			require.NoError(t, addUser(path, FormatNodeUser(1)))
 			for _, id := range writerIDs {
 				require.NoError(t, log.AddRecord(&grant.Terms{ID: 1, DirectoryID: string(id[:]), OpeningBatch: 1}, grant.Checkpoint{}, 1, []byte("record")))
 			}

@@ -212,6 +212,12 @@ var (
 	ExpiryIgnoresDeadline bool
 	// PendingIgnoresHoldKeys serves reads of the keys that a pending capture, void or expiry changes without naming them.
 	PendingIgnoresHoldKeys bool
+	// UpdateDropsUnixExpiry keeps only the TTL of a key whose value changes.
+	UpdateDropsUnixExpiry bool
+	// NamedLogReleased lets a node release a shared log that its own log still names.
+	NamedLogReleased bool
+	// SharedLogUsersIgnored deletes a shared log without unreleased records, although a node may name it.
+	SharedLogUsersIgnored bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
 	NoFrameChecksum bool
 	// NoEntryChecksum sends, stores and applies a log entry whatever its checksum.
@@ -259,6 +265,7 @@ var Switches = map[string]*bool{
 	"watch-outlives-term":       &WatchOutlivesTerm,
 	"snapshot-omits-changes":    &SnapshotOmitsChanges,
 	"transaction-reads-late":    &TransactionReadsLate,
+	"update-drops-unix-expiry":  &UpdateDropsUnixExpiry,
 	"no-frame-checksum":         &NoFrameChecksum,
 	"no-entry-checksum":         &NoEntryChecksum,
 	"unconfirmed-state":         &UnconfirmedState,
@@ -296,6 +303,8 @@ var Switches = map[string]*bool{
 	"checkpoint-omits-entries":   &CheckpointOmitsEntries,
 	"shared-records-dropped":     &SharedRecordsDropped,
 	"shared-boot-record-ignored": &SharedBootRecordIgnored,
+	"named-log-released":         &NamedLogReleased,
+	"shared-log-users-ignored":   &SharedLogUsersIgnored,
 	"lost-shared-log-ignored":    &LostSharedLogIgnored,
 
 	"closed-grant-acknowledges":   &ClosedGrantAcknowledges,

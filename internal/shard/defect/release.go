@@ -52,6 +52,7 @@ const (
 	SetIgnoresHolds         = false
 	ExpiryIgnoresDeadline   = false
 	PendingIgnoresHoldKeys  = false
+	UpdateDropsUnixExpiry   = false
 	NoFrameChecksum         = false
 	NoEntryChecksum         = false
 	UnconfirmedState        = false
@@ -104,6 +105,8 @@ const (
 	CheckpointOmitsEntries   = false
 	SharedRecordsDropped     = false
 	SharedBootRecordIgnored  = false
+	NamedLogReleased         = false
+	SharedLogUsersIgnored    = false
 	LostSharedLogIgnored     = false
 	ClosedGrantAcknowledges  = false
 	ServiceCommitUnpublished = false

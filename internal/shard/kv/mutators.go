@@ -14,7 +14,7 @@ import (
 // A key that keeps its expiry time keeps its Unix time too.
 func (s *State) putKey(lookup *keyLookup, key []byte, contents *keyContents) {
 	var unixExpiry int64
-	if contents.expiry == lookup.record.expiry {
+	if contents.expiry == lookup.record.expiry && !defect.UpdateDropsUnixExpiry {
 		unixExpiry = lookup.getUnixExpiry()
 	}
 	s.putKeyWithUnixExpiry(lookup, key, contents, unixExpiry)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -114,7 +115,7 @@ func (s *Store) NamesGrant() bool { return s.grants.named.id != 0 || s.grants.na
 // NamesDetachedLog is NamesGrant for the logs other than that of the last AttachService.
 func (s *Store) NamesDetachedLog() bool {
 	g := &s.grants
-	return g.named.id != 0 && g.named.log != g.log || g.naming.id != 0 && g.naming.log != g.log
+	return g.named.id != 0 && g.named.log != g.log && !defect.NamedLogReleased || g.naming.id != 0 && g.naming.log != g.log
 }
 
 // ReleaseGrant syncs the replayed entries to the node's own log, and then calls done on the event loop.
