@@ -30,6 +30,7 @@ These are the simulator's seconds from the loss of the leader until the lease:
 | Also a window of 2 MiB after the first chunk (not kept) | 18.6 | 20.0 | 20.9 | 20.9 | 23.8 |
 | Also a window of 12 MiB after the first chunk (not kept) | 18.6 | 19.4 | 19.1 | 20.3 | 21.4 |
 
+On processes, the lease came after 24.9 and 27.3 s instead of 27.8 s, on two busy CPUs.
 Neither window meets the limit with 32 MiB, and both would queue megabytes ahead of the heartbeats on a link whose rate is not known yet.
 
 **Open.** If the leader is lost at the same moment, its promises and the election take 12 s, and the round trips of the first commit about 4 s. That leaves time only for a copy of about 2 MiB.
