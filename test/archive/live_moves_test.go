@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/migrate/export"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
 // The moved slots include that of the hash tag of shard 0's stream, and end where they began.
@@ -77,4 +81,22 @@ func TestExportsStreamsAndRestoresDuringMoves(t *testing.T) {
 	for index := range keyCount {
 		require.Equal(t, "100", string(restored.executeCommands(fmt.Sprint("GET card:", index)).Bytes))
 	}
+}
+
+func TestExportOutlastsTheRetirementOfAShard(t *testing.T) {
+	t.Parallel()
+	const keyCount = 50
+	f := startFixture(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1})
+	for index := range keyCount {
+		f.executeCommands(fmt.Sprint("SET card:", index, " 100"))
+	}
+	// Shard 1 is retired between the copy of shard 0 and its own.
+	retireShard := sync.OnceFunc(func() {
+		output, err := testcluster.RunCommand(t, "shard", "resize", "1", "--retire-after=0", "--data-dir", string(f.Directory))
+		assert.NoError(t, err, output)
+	})
+	source := export.NewClusterSource(backup.Options{Client: adminclient.NewClient(f.Topology), Logger: slog.New(slog.DiscardHandler), OnShardCopied: retireShard})
+	summary, err := export.WriteFile(t.Context(), export.Options{Source: source, Concurrency: 1}, filepath.Join(t.TempDir(), "keys.csv"))
+	require.NoError(t, err)
+	require.EqualValues(t, keyCount, summary.KeyCount)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/migrate/archive"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
 // Source provides a snapshot of each shard.
@@ -34,7 +35,15 @@ func NewClusterSource(options backup.Options) Source {
 			rows.part.Origin = cluster.Incarnation
 			return nil
 		}
-		copied, err := backup.VisitShard(ctx, options, shard, temporaryPath, rows.writeRecord)
+		hasRecords := false
+		copied, err := backup.VisitShard(ctx, options, shard, temporaryPath, func(record kv.Record) error {
+			hasRecords = true
+			return rows.writeRecord(record)
+		})
+		if err != nil && !hasRecords && ctx.Err() == nil && backup.IsShardEmptied(ctx, options.Client, shard) {
+			rows.part.Origin = options.Client.GetCluster().Incarnation
+			return nil // The next round finds its slots.
+		}
 		rows.part.Origin, rows.part.SlotRuns = copied.Origin, copied.SlotRuns
 		if _, isRepeated := reportedShards.LoadOrStore(shard, true); err == nil && !isRepeated {
 			options.OnShardCopied()

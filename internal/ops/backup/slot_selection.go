@@ -59,7 +59,7 @@ func (c *clusterCopy) copyShards(ctx context.Context, shards []int) error {
 		c.downloads[shard] = shardDownload{Options: c.Options, shard: shard, path: getShardPath(c.directory, shard)}
 		if c.manifest.Shards[shard], err = c.downloads[shard].copyShard(ctx); err == nil {
 			c.reportCopy()
-		} else if ctx.Err() == nil && c.isShardEmptied(ctx, shard) { // The next round finds its slots.
+		} else if ctx.Err() == nil && IsShardEmptied(ctx, c.Client, shard) { // The next round finds its slots.
 			c.downloads[shard], c.manifest.Shards[shard] = shardDownload{}, ShardSummary{}
 			return os.RemoveAll(getShardPath(c.directory, shard))
 		}
@@ -67,9 +67,9 @@ func (c *clusterCopy) copyShards(ctx context.Context, shards []int) error {
 	})
 }
 
-// isShardEmptied reports whether shard has no slots in the newest document, or has been retired.
-func (c *clusterCopy) isShardEmptied(ctx context.Context, shard int) bool {
-	slotMap := FindNewestDocument(ctx, c.Client).GetCluster().BuildSlotMap()
+// IsShardEmptied reports whether shard has no slots in the newest document, or has been retired.
+func IsShardEmptied(ctx context.Context, client *adminclient.Client, shard int) bool {
+	slotMap := FindNewestDocument(ctx, client).GetCluster().BuildSlotMap()
 	return shard >= slotMap.CountShards() || len(slotMap.GetSlots(shard)) == 0
 }
 
