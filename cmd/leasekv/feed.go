@@ -18,7 +18,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-const checkpointInterval = time.Second
+const (
+	checkpointInterval = time.Second
+	feedWarningDelay   = 10 * time.Second
+)
 
 var feedStarts = map[string]string{"beginning": client.FeedBeginning, "oldest": client.FeedOldest, "end": client.FeedEnd}
 
@@ -28,8 +31,8 @@ type feedPrinter struct {
 	checkpointPath, start string
 	exitsAtEnd            bool
 
-	output     io.Writer
-	checkpoint checkpointFile
+	output, errorOutput io.Writer
+	checkpoint          checkpointFile
 	// isChanged is true if the checkpoint differs from the file, which was written at saveTime.
 	isChanged bool
 	saveTime  time.Time
@@ -52,7 +55,7 @@ if records after the checkpoint are no longer retained or were lost in a recover
 		Example: "  leasekv feed --config cluster.toml --checkpoint feed.json >> changes.jsonl",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			p.output = command.OutOrStdout()
+			p.output, p.errorOutput = command.OutOrStdout(), command.ErrOrStderr()
 			return p.runFeed(command.Context())
 		},
 	}
@@ -77,6 +80,10 @@ func (p *feedPrinter) runFeed(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
+	warning := time.AfterFunc(feedWarningDelay, func() {
+		fmt.Fprintln(p.errorOutput, "leasekv: still waiting for the feed of a shard, which needs a leader and feature version 4: see leasekv status")
+	})
+	defer warning.Stop()
 	if p.isChanged = p.checkpoint.Cursors == nil; p.isChanged {
 		if p.checkpoint.Cursors, err = store.NewFeedCheckpoint(ctx, feedStarts[p.start]); err != nil {
 			return err
@@ -85,14 +92,15 @@ func (p *feedPrinter) runFeed(ctx context.Context) error {
 	if err := errors.Join(p.endPartialLine(), p.saveCheckpoint()); err != nil {
 		return err
 	}
-	if err = p.printRecords(ctx, store); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !p.exitsAtEnd {
+	if err = p.printRecords(ctx, store, warning); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !p.exitsAtEnd {
 		err = nil
 	}
 	return errors.Join(err, p.saveCheckpoint())
 }
 
-func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client) error {
-	startTime, completeShards := time.Now(), map[int]bool{}
+// printRecords stops warning once every shard has answered.
+func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client, warning *time.Timer) error {
+	startTime, answeredShards, completeShards := time.Now(), map[int]bool{}, map[int]bool{}
 	feedCount, err := store.CountFeeds(ctx)
 	if err != nil {
 		return err
@@ -100,6 +108,9 @@ func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client) er
 	feedCount = max(feedCount, p.checkpoint.Cursors.CountShards())
 	for batch, err := range store.FollowFeed(ctx, p.checkpoint.Cursors) {
 		if err == nil {
+			if answeredShards[batch.Shard] = true; len(answeredShards) >= feedCount {
+				warning.Stop()
+			}
 			err = p.printBatch(&batch)
 		}
 		if batch.CompleteTime.After(startTime) && batch.Shard < feedCount {

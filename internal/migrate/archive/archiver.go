@@ -28,6 +28,7 @@ const (
 	// maxBaseRetryInterval limits the snapshots that the nodes write while the store refuses bases.
 	maxBaseRetryInterval = 5 * time.Minute
 	retentionInterval    = time.Minute
+	startWarningDelay    = 10 * time.Second
 	// documentInterval is shorter than the replacement of a machine.
 	documentInterval = 2 * time.Second
 	// One attempt to store a segment may take segmentTimeout, plus the time of its upload at minUploadRate bytes a second.
@@ -128,9 +129,14 @@ func (a *Archiver) discoverShards(ctx context.Context, group *errgroup.Group) {
 }
 
 func (a *Archiver) writeSegments(ctx context.Context) error {
+	startTimeout := time.NewTimer(startWarningDelay)
+	defer startTimeout.Stop()
 	for ticks, isCurrent := time.Tick(segmentInterval), false; ; {
 		select {
 		case <-ticks:
+		case <-startTimeout.C:
+			a.Logger.Warn("the archive is not current yet: each shard needs a base backup, a leader, and feature version 4, which follows the upgrade of all its nodes")
+			continue
 		case <-ctx.Done():
 			return a.flushSegment(ctx, false)
 		}
@@ -140,6 +146,7 @@ func (a *Archiver) writeSegments(ctx context.Context) error {
 		const maxLag = 5 * time.Second
 		completeTime, wasCurrent := a.writer.getCompleteTime(), isCurrent
 		if isCurrent = completeTime >= max(a.startTime, getCurrentTime().addDuration(-maxLag)); isCurrent && !wasCurrent {
+			startTimeout.Stop()
 			a.Logger.Info("the archive is current", "complete_until", completeTime)
 		} else if wasCurrent && !isCurrent {
 			a.Logger.Warn("the archive lags", "complete_until", completeTime)
@@ -246,6 +253,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: %w", copied.Origin, a.Source, errOtherIncarnation)
 	}
 	if err = a.writer.storeBase(ctx, id, copied, backup.FetchConfiguration(ctx, options), file); err == nil {
+		a.configuration.recordBase(id)
 		a.Logger.Info("stored a base backup", "shard", id.shard)
 	}
 	return err

@@ -29,6 +29,14 @@ type release struct {
 	absenceTime Time
 }
 
+// moveKey identifies a move. Its ID only exceeds those that its two shards know, so after a recover of the configuration group others may have used it.
+type moveKey struct {
+	id    kv.MoveID
+	slots string
+}
+
+func (e slotEvent) getMoveKey() moveKey { return moveKey{e.moveID, e.slots.String()} }
+
 // span is the part of a chain in which its shard serves some slots.
 type span struct {
 	*chain
@@ -58,13 +66,13 @@ type chainIndex struct {
 	source Source
 	// chains holds those of each shard in order, and activations the slots-in of each move.
 	chains      map[int][]*chain
-	activations map[kv.MoveID]span
+	activations map[moveKey]span
 	unusable    []segment
 	lastSegment uint64
 }
 
 func newChainIndex(source Source) *chainIndex {
-	return &chainIndex{source: source, chains: map[int][]*chain{}, activations: map[kv.MoveID]span{}}
+	return &chainIndex{source: source, chains: map[int][]*chain{}, activations: map[moveKey]span{}}
 }
 
 // addSegment takes each segment in order. Unless visit is nil, it gets each section before that is added to its chain.
@@ -84,8 +92,8 @@ func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
 		for _, event := range next.events {
 			if event.op == kv.OpSlotsOut {
 				c.releases = append(c.releases, release{event, c.completeTime})
-			} else if _, isRepeated := x.activations[event.moveID]; !isRepeated {
-				x.activations[event.moveID] = span{chain: c, first: event.number, enteringID: event.moveID}
+			} else if _, isRepeated := x.activations[event.getMoveKey()]; !isRepeated {
+				x.activations[event.getMoveKey()] = span{chain: c, first: event.number, enteringID: event.moveID}
 			}
 		}
 		c.interruptions.addSection(next, c.completeTime)
@@ -153,7 +161,7 @@ func (x *chainIndex) followSpan(l lineage, current span) (lineages []lineage) {
 		moved := l
 		moved.slots, l.slots = l.slots.ComputeIntersection(out.slots), l.slots.ComputeDifference(out.slots)
 		moved.spans, moved.completeTime = append(slices.Clip(l.spans), span{current.chain, current.first, out.number, current.enteringID}), max(l.completeTime, out.absenceTime)
-		if next, isActivated := x.activations[out.moveID]; isActivated {
+		if next, isActivated := x.activations[out.getMoveKey()]; isActivated {
 			lineages = append(lineages, x.followSpan(moved, next)...)
 		} else {
 			moved.hasEnded, moved.err = current.err != nil, current.err

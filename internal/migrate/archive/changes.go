@@ -22,8 +22,8 @@ func (s *Selection) listOrderedSpans() (spans []span) {
 	for _, c := range slices.SortedFunc(maps.Keys(firstNumbers), func(a, b *chain) int { return cmp.Or(a.shard-b.shard, cmp.Compare(a.firstSegment, b.firstSegment)) }) {
 		lastIndexes[c], spans = len(spans), append(spans, span{chain: c, first: firstNumbers[c]})
 	}
-	for _, moveID := range slices.Sorted(maps.Keys(s.index.activations)) {
-		next := s.index.activations[moveID]
+	for _, move := range slices.SortedFunc(maps.Keys(s.index.activations), func(a, b moveKey) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.slots, b.slots)) }) {
+		next := s.index.activations[move]
 		if index, isUsed := lastIndexes[next.chain]; isUsed && next.first >= spans[index].first {
 			if spans[index].last = next.first - 1; next.first == spans[index].first {
 				spans[index].chain = nil

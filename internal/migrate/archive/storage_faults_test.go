@@ -95,3 +95,19 @@ func TestWriterRefusesTheFeedOfARestoredCluster(t *testing.T) {
 	batch.Raw.Incarnation = (testSource.Origin + 1).String()
 	require.ErrorIs(t, h.writer.addBatch(batch), errOtherIncarnation)
 }
+
+// forbiddenStore lists its objects, but refuses to read them.
+type forbiddenStore struct{ objectstore.Store }
+
+func (forbiddenStore) OpenObject(context.Context, string) (io.ReadCloser, error) {
+	return nil, fs.ErrPermission
+}
+
+func TestRefusedReadAtTheStartIsNotReportedAsDamage(t *testing.T) {
+	h := newHarness(t)
+	h.synchronizeArchive(0)
+	h.Store = forbiddenStore{h.Store}
+	_, err := h.openWriter(h.ctx, testSource)
+	require.ErrorIs(t, err, fs.ErrPermission)
+	require.NotContains(t, err.Error(), "delete")
+}
