@@ -51,7 +51,7 @@ func describePaymentError(result *kv.Result) string {
 	case kv.ResultNotVoidable:
 		return "NOVOID target_id is neither an authorization nor a debit"
 	case kv.ResultUntrackedDebit:
-		return "NOVOID the debit of target_id precedes feature version 4, so its balance may have ended: refund it with CREDIT"
+		return "NOVOID the debit of target_id precedes feature version 4 or was restored by release 0.4.0, so its balance may have ended: refund it with CREDIT"
 	default:
 		return fmt.Sprintf("BADVALUE %v", errOverflow)
 	}

@@ -171,7 +171,7 @@ func (s *State) chargeKeys(command *Command, charged *storedPayment) (isValid bo
 		if isHold || share > 0 {
 			update.Generation = cmp.Or(update.Generation, created)
 		}
-		if isHold && link.generation != update.Generation {
+		if isHold && !update.Generation.matchesCharge(link) {
 			link.excluded = charged.Held
 			update.HoldCount++
 		}

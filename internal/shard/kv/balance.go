@@ -119,6 +119,9 @@ func (l *keyLookup) readBalance() (Balance, outcome) {
 	if !isInteger {
 		return balance, outcomeNotInteger
 	}
+	if l.ignoresExtendedAttributes {
+		balance.Generation %= firstSerialGeneration
+	}
 	return balance, outcomeApproved
 }
 

@@ -48,7 +48,7 @@ func (s *State) voidPayment(command *Command) {
 		s.voidRaise(command)
 	case len(target.charges) == 0:
 		current.Status = target.getStatus()
-	case target.charges[0].generation == noGeneration:
+	case target.charges[0].generation == noGeneration || s.isDebitAmbiguous(&target.payment):
 		current.outcome = outcomeUntrackedDebit
 	default:
 		s.settlePayment(target, target.planVoid(command.Amount), command)

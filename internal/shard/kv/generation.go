@@ -73,6 +73,7 @@ func (s *State) observeGeneration(generation Generation) {
 	if generation.isSerial() && generation > s.lastGeneration.value {
 		s.keys.isCorrupt = s.keys.isCorrupt || !s.lastGeneration.isIntact()
 		s.lastGeneration.setValue(generation)
+		s.keys.hasUndeclaredAttributes = false
 	}
 }
 

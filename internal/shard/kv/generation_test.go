@@ -130,7 +130,9 @@ func TestSerialGenerationDiffersFromAnEarlierOneWithItsLowBits(t *testing.T) {
 	shard.shardVersion = raft.FeatureVersionCorrections
 	shard.observeGeneration(earlier + firstSerialGeneration - 1)
 	require.Equal(t, earlier+firstSerialGeneration, chargeNewBalance(shard, "later"))
-	require.Zero(t, voidDebit(shard, "earlier"))
+	require.Equal(t, ResultUntrackedDebit, shard.runCommand(newSettlement(OpVoid, newDebit("card", 60, "earlier"))).Kind)
+	balance, _ := shard.GetBalance([]byte("card"))
+	require.EqualValues(t, 40, balance.Available)
 	require.Equal(t, hold.Amount, shard.runCommand(newSettlement(OpVoid, hold)).Payment.Released)
 }
 

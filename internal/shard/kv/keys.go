@@ -37,6 +37,8 @@ type keyTable struct {
 	scratch  []byte
 	// descriptorCount is the number of stored records with a descriptor.
 	descriptorCount int
+	// hasUndeclaredAttributes is that of State.HasUndeclaredAttributes.
+	hasUndeclaredAttributes bool
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
 	// checksumUsage is the part of getMemoryUsage that the checksums cause.
@@ -52,6 +54,8 @@ type keyLookup struct {
 	cell             reference
 	record           keyRecord
 	isStored, isLive bool
+	// ignoresExtendedAttributes is the hasUndeclaredAttributes of the table.
+	ignoresExtendedAttributes bool
 }
 
 // getVisible returns the value and the expiry time of a live key, and otherwise zero values.
@@ -79,7 +83,7 @@ func (t *keyTable) findKey(key []byte) keyLookup {
 }
 
 func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
-	lookup.hash = hash
+	lookup.hash, lookup.ignoresExtendedAttributes = hash, t.hasUndeclaredAttributes
 	for cell := range t.index.findReferences(lookup.hash) {
 		if t.readVerifiedRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
 			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now.value)

@@ -125,6 +125,9 @@ func (s *State) restoreRecord(record *Record) error {
 		table := s.getTable(record.Kind)
 		table.storeRecord(table.addCell(table.seed.computeHash(record.stored.key), record.stored.findCellClass()), &record.stored)
 		s.holds.holdCount += record.holdCount
+		if !s.hasExtendedRecords() && record.stored.descriptor != 0 && hasExtendedAttributes(record.stored.getAttributes()) {
+			s.keys.hasUndeclaredAttributes = true
+		}
 	case RecordRequest:
 		s.addLiveRequest(record)
 	}

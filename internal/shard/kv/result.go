@@ -35,7 +35,7 @@ const (
 	ResultOtherKeys
 	// ResultNotVoidable means that the request ID to void is neither an authorization nor a debit.
 	ResultNotVoidable
-	// ResultUntrackedDebit means that the debit to void precedes raft.FeatureVersionPayments, so its balance is unknown.
+	// ResultUntrackedDebit means that the debit to void precedes raft.FeatureVersionPayments or may have a truncated generation, so its balance is unknown.
 	ResultUntrackedDebit
 	// ResultInvalid means that Command.Validate refuses the command.
 	ResultInvalid

@@ -30,7 +30,7 @@ func (t *Totals) computeCountShare() (spent, held int64) {
 
 // isChargedBy reports whether u is the balance that link has charged.
 func (u *balanceUpdate) isChargedBy(link *charge) bool {
-	return u.found == outcomeApproved && (u.Generation == link.generation || defect.RefundIgnoresGeneration)
+	return u.found == outcomeApproved && (u.Generation.matchesCharge(link) || defect.RefundIgnoresGeneration)
 }
 
 // readChargedBalances gives s.updates an element for each charge of target.

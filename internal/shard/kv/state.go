@@ -37,7 +37,8 @@ type State struct {
 	scripts  scriptStore
 	// version is the feature version of the entry that is being applied.
 	version raft.FeatureVersion
-	// lastGeneration is at least every serial Generation in the records. It is replicated, but not covered by GetHash.
+	// lastGeneration is at least every serial Generation in the records. GetHash omits it, but no result depends on it
+	// before a record has stored it.
 	lastGeneration mirrored[Generation]
 	// slots is nil until the shard takes part in a move.
 	slots *slotTable

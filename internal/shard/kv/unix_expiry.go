@@ -36,7 +36,7 @@ func decodeUnixExpiry(attributes []byte) int64 {
 }
 
 func (l *keyLookup) getUnixExpiry() int64 {
-	if !l.isLive || l.record.expiry == noExpiry {
+	if !l.isLive || l.record.expiry == noExpiry || l.ignoresExtendedAttributes {
 		return 0
 	}
 	return decodeUnixExpiry(l.record.getAttributes())

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -8,11 +9,16 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
+// errUndeclaredAttributes stops the command of release 0.4.0, which states no feature version.
+var errUndeclaredAttributes = errors.New("the data has records of feature version 5, which release 0.4.0 replays incorrectly: " +
+	"upgrade all nodes, and restore with the leasekv command of their release")
+
 // Import builds the state that seeds an epoch from the chunks of a snapshot. Its methods block,
 // and run away from the event loop, one at a time.
 type Import struct {
 	store      *storage.Store
 	metadata   raft.SnapshotMetadata
+	minVersion raft.FeatureVersion
 	state      *kv.State
 	file       snapshotFile
 	isComplete bool
@@ -30,7 +36,7 @@ func (r *Replica) BeginImport(epoch raft.Epoch, members raft.Membership, fenced 
 	}
 	metadata.Time = logTime
 	r.core.RecordDroppedMembers(&metadata, nil)
-	return &Import{store: r.options.Store, metadata: metadata, state: r.newState()}, nil
+	return &Import{store: r.options.Store, metadata: metadata, minVersion: minVersion, state: r.newState()}, nil
 }
 
 // AddChunk verifies and stores the next chunk.
@@ -40,6 +46,9 @@ func (i *Import) AddChunk(chunk []byte) error {
 	}
 	if usage := i.state.GetDataSize(); usage > kv.MaxMemoryUsage {
 		return fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard", kv.MaxMemoryUsage)
+	}
+	if i.state.HasUndeclaredAttributes() && i.minVersion < raft.FeatureVersionCorrections {
+		return errUndeclaredAttributes
 	}
 	return i.file.writeChunk(i.store, i.metadata, chunk, false)
 }
