@@ -33,7 +33,9 @@ func runNodeWithIdentity(ctx context.Context, options node.Options, directory, m
 		err = checkOutsideDirectory(path.GetDirectory(), options.DataDirectory)
 	}
 	if err == nil {
-		lock, err = path.AcquireUse()
+		if lock, err = path.AcquireUse(); err != nil {
+			options.UnusableIdentityFile = path
+		}
 	}
 	switch {
 	case err == nil:

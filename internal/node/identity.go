@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -17,8 +18,13 @@ import (
 // identityStore connects the machine's identity file to the node. Without a file, its machine stays the zero value.
 type identityStore struct {
 	node *node
-	// file and logEnds are nil without Options.IdentityFile.
-	file, logEnds *recordFile
+	// file is nil without Options.IdentityFile.
+	file *recordFile
+	// logEnds is nil unless the node records its log end beside logEndFile.
+	logEnds        *recordFile
+	logEndFile     identityfile.Path
+	unrecordedMark *unrecordedMark
+	loadedLogEnd   storage.LogEnd
 	// incarnationLock is held from the first recordNode. Only the writer of file sets it.
 	incarnationLock *os.File
 	// machine is the content as of this node's last update. updateMutex orders those.
@@ -31,7 +37,8 @@ func (n *node) openIdentityStore() (err error) {
 	var machine identity.Machine
 	if path := n.options.IdentityFile; path != "" {
 		n.closeFunctions = append(n.closeFunctions, n.identity.releaseIncarnation)
-		n.identity.file, n.identity.logEnds = n.newRecordFile(string(path)), n.newRecordFile(path.GetLogEndDirectory())
+		n.identity.file = n.newRecordFile(string(path))
+		n.identity.openLogEnds(path)
 		machine, err = path.LoadMachine()
 	}
 	n.identity.machine.Store(&machine)

@@ -57,6 +57,8 @@ type Options struct {
 	HistoryFile string
 	// IdentityFile, unless empty, is that of the machine. The caller has called its AcquireUse.
 	IdentityFile identityfile.Path
+	// UnusableIdentityFile, unless empty, is the default one, whose AcquireUse has failed. Only a log end that is already recorded there is used.
+	UnusableIdentityFile identityfile.Path
 	// EnableFaults accepts injected faults and records the intervals of lease reads. It is off because an
 	// injected clock fault can cause stale reads. Turn it on only in tests (journal/fault-signals.md).
 	EnableFaults bool
@@ -182,6 +184,7 @@ func (n *node) openStorage() (err error) {
 			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
 			CheckDirectory:      n.identity.checkDirectory,
 			LoadLogEnd:          n.identity.loadLogEnd,
+			IsLogEndKept:        n.identity.isLogEndKept,
 			RecoveryID:          n.options.RecoveryID,
 			AllowsEmptyRecovery: n.options.AllowsEmptyRecovery,
 			Logger:              n.logger,

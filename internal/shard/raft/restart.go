@@ -43,6 +43,8 @@ type restartCheck struct {
 	logs   map[NodeID]Position
 	// unsuspected holds the peers that have answered while they could vote, so neither recovering nor suspecting a rollback.
 	unsuspected nodeTimes
+	// isLogEndUnproved is true if the suspicion of a rollback has no evidence, so the answers of all voters end it.
+	isLogEndUnproved bool
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
 	// receivedCopies holds, for each peer, the last answer with entries.

@@ -9,6 +9,14 @@ package raft
 // SuspectRollback follows RestoreState if storage has such evidence.
 func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
 
+// DistrustLogEnd replaces SuspectRollback if storage only lacks the record that would show a rollback. The node waits
+// for every voter too, but a suspected majority does not stop it, because a power loss of all machines has that effect.
+func (c *Core) DistrustLogEnd() {
+	if c.SuspectRollback(); c.restart.check != nil {
+		c.restart.check.isLogEndUnproved = true
+	}
+}
+
 // isBlockedBySuspectedRollback reports whether a suspected rollback forbids support for a log that ends at position.
 func (g *restartGuard) isBlockedBySuspectedRollback(position Position) bool {
 	if !g.state.IsRollbackSuspected || g.check == nil {
@@ -23,7 +31,7 @@ func (g *restartGuard) isBlockedBySuspectedRollback(position Position) bool {
 			suspectedCount++
 		}
 	}
-	return suspectedCount >= membership.CountQuorum() || position.IsBefore(g.check.best)
+	return suspectedCount >= membership.CountQuorum() && !g.check.isLogEndUnproved || position.IsBefore(g.check.best)
 }
 
 // resolveSuspectedRollback clears HardState.IsRollbackSuspected once the log is as new as every voter's. If a leader exists

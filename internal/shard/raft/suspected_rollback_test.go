@@ -23,3 +23,19 @@ func TestSuspectedRollbackEndsOnlyIfEveryMajorityHasAnIntactVoter(t *testing.T) 
 	}
 	require.False(t, core.state.IsRollbackSuspected)
 }
+
+func TestUnprovedLogEndNeedsAnAnswerFromEveryVoter(t *testing.T) {
+	state, timing := HardState{Term: 1}, NewDefaultTiming()
+	core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: timing}, state, clock.Reading{})
+	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+	core.DistrustLogEnd()
+	later := clock.Instant(0).Add(10 * timing.ElectionTimeout)
+	now := clock.Reading{Raw: later, Boot: later}
+	for _, peer := range []NodeID{2, 3} {
+		core.AdvanceTimers(now)
+		require.Equal(t, clock.Never, core.restart.getRestartVoteTime(Position{}), "before the answer of node %d", peer)
+		core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1, ProbeResponse: &ProbeResponse{Nonce: core.nonce, CannotVote: true}})
+	}
+	core.AdvanceTimers(now)
+	require.False(t, core.state.IsRollbackSuspected)
+}

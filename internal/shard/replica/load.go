@@ -83,7 +83,10 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	r.restoreHashes(hashes)
 	r.deriveHistory()
 	r.core.DropLoadedEntries(contents.GetEvictedIndex())
-	if r.options.Store.IsRollbackSuspected() {
+	if r.options.Store.IsLogEndUnproved() {
+		r.options.Logger.Warn("the identity directory has been unwritable and cannot rule out a rollback, so this node waits for every voter")
+		r.core.DistrustLogEnd()
+	} else if r.options.Store.IsRollbackSuspected() {
 		r.options.Logger.Warn("the data directory may have been rolled back, so this node waits for every voter")
 		r.core.SuspectRollback()
 	}

@@ -68,6 +68,9 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err := s.checkWriteTimes(replay, names); err != nil {
 		return Contents{}, err
 	}
+	if err := s.checkLogEndKept(replay); err != nil {
+		return Contents{}, err
+	}
 	s.restoreCommit(m, replay.last.commitAck, &contents)
 	s.setTruncatedFiles(names)
 	if s.manifest.Load().repairCause != "" || replay.damage != nil || replay.tailSegment == nil {

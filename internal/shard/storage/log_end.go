@@ -54,3 +54,17 @@ func (s *Store) checkRecordedGrant(id raft.GrantID, replayed LogEnd) error {
 	}
 	return nil
 }
+
+// checkLogEndKept suspects a rollback if neither the boot record nor the recorded log end would show one. A seal is no proof, because a rollback restores it.
+func (s *Store) checkLogEndKept(replay *logReplay) error {
+	m := s.manifest.Load()
+	isDistrusted := s.isRollbackSuspected || s.openState.IsRollbackSuspected || s.openState.IsRecovering || replay.damage != nil
+	if isDistrusted || s.hasRunInThisBoot || s.options.IsLogEndKept == nil || s.options.IsLogEndKept(m.directoryID) {
+		return nil
+	}
+	s.isRollbackSuspected, s.isLogEndUnproved = true, true
+	return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber })
+}
+
+// IsLogEndUnproved reports whether Options.IsLogEndKept is the only cause of IsRollbackSuspected.
+func (s *Store) IsLogEndUnproved() bool { return s.isLogEndUnproved }

@@ -29,6 +29,9 @@ const ShardHistoriesName = LeaderEpochsName + "-by-init"
 // ReplicaCountName is another such file. It holds the replica_count with which the directory has run.
 const ReplicaCountName = "replica-count"
 
+// UnrecordedName is another such file. It exists while the identity directory lacks the end of the log.
+const UnrecordedName = "unrecorded"
+
 // formatNumberedName pads number, so that names sort in numeric order.
 func formatNumberedName(prefix string, number uint64) string {
 	return fmt.Sprintf("%s%020d", prefix, number)
@@ -78,7 +81,7 @@ func IsVolumeEntry(name string, isEmptyFile func() bool) bool {
 func isAllowedInEmptyDirectory(name string) bool {
 	return isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
 		strings.HasPrefix(name, truncatedPrefix) || name == restoreMarkerName ||
-		strings.HasPrefix(name, LeaderEpochsName) || strings.HasPrefix(name, ReplicaCountName)
+		strings.HasPrefix(name, LeaderEpochsName) || strings.HasPrefix(name, ReplicaCountName) || strings.HasPrefix(name, UnrecordedName)
 }
 
 // findNextSequence returns a segment sequence number above those in names and in m.

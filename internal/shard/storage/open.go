@@ -149,7 +149,8 @@ func (s *Store) inspectMetadata() (cause, err error) {
 	s.bootRecord.raiseSyncedBatch(label.batchNumber)
 	s.storedLabel.announcedTime = label.announcedTime
 	// An inode number alone does not identify a manifest, because file systems reuse it.
-	s.isLogEndKnown = m.ownStamp.birthTime != 0 && (m.isSealed || s.bootRecord.hasManifestStamp(m.ownStamp))
+	s.hasRunInThisBoot = s.bootRecord.hasManifestStamp(m.ownStamp)
+	s.isLogEndKnown = m.ownStamp.birthTime != 0 && (m.isSealed || s.hasRunInThisBoot)
 	err = checkInodeStamp(manifestName, m.ownStamp, attributes)
 	if err == nil && m.repairCause == "" {
 		err = s.checkStamps(m)

@@ -100,6 +100,8 @@ type Options struct {
 	CheckDirectory func(DirectoryID, raft.HardState) error
 	// LoadLogEnd, unless nil, returns a result of GetLogEnd and the service's record for that ID, or zero values. A directory that lacks either recovers.
 	LoadLogEnd func(DirectoryID) (LogEnd, GrantEnd)
+	// IsLogEndKept, unless nil, reports whether the record of that ID can have followed the log. LoadContents calls it after a reboot.
+	IsLogEndKept func(DirectoryID) bool
 	// AllowsEmptyRecovery suppresses ErrNothingToRecover. The caller must know that the volume is mounted.
 	AllowsEmptyRecovery bool
 	// Random is the source of directory and segment IDs. nil selects crypto/rand.
@@ -135,6 +137,8 @@ type Store struct {
 	// isLogEndKnown is true if Open found the last synced batch named by a seal or by the boot record.
 	// Timestamps are then not needed as evidence of a copy.
 	isLogEndKnown bool
+	// hasRunInThisBoot is true if Open found the manifest in the boot record.
+	hasRunInThisBoot bool
 	// recordedEnd and recordedGrantEnd are the results of Options.LoadLogEnd, unless Open has found another cause of recovery first.
 	recordedEnd      LogEnd
 	recordedGrantEnd GrantEnd
@@ -148,6 +152,7 @@ type Store struct {
 
 	storedLabel         storedLabel
 	isRollbackSuspected bool
+	isLogEndUnproved    bool
 	// log and grants belong to LoadContents, and afterwards to the event loop.
 	log    logWriter
 	grants grantWriter
