@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -19,6 +20,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/migrate/export"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // The moved slots include that of the hash tag of shard 0's stream, and end where they began.
@@ -90,13 +92,17 @@ func TestExportOutlastsTheRetirementOfAShard(t *testing.T) {
 	for index := range keyCount {
 		f.executeCommands(fmt.Sprint("SET card:", index, " 100"))
 	}
+	ctx, admin := testcluster.NewContext(t), adminclient.NewClient(f.Topology)
 	// Shard 1 is retired between the copy of shard 0 and its own.
 	retireShard := sync.OnceFunc(func() {
 		output, err := testcluster.RunCommand(t, "shard", "resize", "1", "--retire-after=0", "--data-dir", string(f.Directory))
-		assert.NoError(t, err, output)
+		for isRunning := assert.NoError(t, err, output); isRunning && clock.SleepUntilDone(ctx, 50*time.Millisecond); {
+			_, err = admin.GetStatus(ctx, f.Topology.GetShardNodes(1)[0])
+			isRunning = err == nil
+		}
 	})
-	source := export.NewClusterSource(backup.Options{Client: adminclient.NewClient(f.Topology), Logger: slog.New(slog.DiscardHandler), OnShardCopied: retireShard})
-	summary, err := export.WriteFile(t.Context(), export.Options{Source: source, Concurrency: 1}, filepath.Join(t.TempDir(), "keys.csv"))
+	source := export.NewClusterSource(backup.Options{Client: admin, Logger: slog.New(slog.DiscardHandler), OnShardCopied: retireShard})
+	summary, err := export.WriteFile(ctx, export.Options{Source: source, Concurrency: 1}, filepath.Join(t.TempDir(), "keys.csv"))
 	require.NoError(t, err)
 	require.EqualValues(t, keyCount, summary.KeyCount)
 }
