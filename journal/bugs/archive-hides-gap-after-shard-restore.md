@@ -18,3 +18,8 @@ Tests: `TestArchiveOfRelease040RefusesTheTimesThatAShardRestoreMayHaveDropped`, 
 Cost: Without any restore, the times in which such an archiver or a shard was stopped are refused until each shard's next write, or [its first epoch](archive-refuses-interruption-of-idle-shard.md), is archived.
 
 Open: A restore waits one `election_timeout`, so only a setting below 2 s, as in the test profile `fixed-1s`, lets it fit between two reads. Ordinary reads are a second apart, so their headers are then the same.
+
+**No fix exists for those archives.** In run A, a shard is idle between two reads. In run B, it takes a write, is lost and is restored between them. Both reads return the same cursor and nothing else, and neither shard is written again.
+The archives are the same, so a reader that refuses B refuses every time after the last write of any shard, which includes the time just before a disaster.
+A limit of 990 ms instead of 2 s was tried. It refused B, and also the intact archives of `TestMoveInAnArchiveOfRelease040IsFollowed` and `TestLifetimesElapseWhileAShardOfRelease040Answers`.
+`TestKnownIssueArchiveOfRelease040HidesAShardRestoreWithinTwoSeconds` shows the bug.

@@ -33,3 +33,7 @@ The expected failure `foreign_whole_shard` in test/knownissues shows what remain
 
 **Without the identity files,** the two runs above still apply. The machine's cluster file may now name the current incarnation, but that decides nothing: incarnations have no order, and a `restore` does not rewrite the machines' files.
 A majority that reboots after a `restore` has a file with X and current directories with Y, and must serve. One with a current file X and foreign directories Y has the same files. Refusing both was not built, because it would stop a restored shard at its first restart.
+
+A directory could also record the incarnation of the cluster file with which it last ran, and refuse a file that names neither that nor its own. This would tell those two apart, but not these:
+the operator runs `machine reset` and returns to the directories from before a `restore`, with the later cluster file, which the manual allows. Or those directories return by mistake.
+A machine that loses its identity directory at each start, and whose `history` files come with the volume, keeps no trace of the reset. It must serve in the first case, so it serves in the second.

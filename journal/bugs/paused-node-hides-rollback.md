@@ -14,9 +14,18 @@ That record names the grant, because the paused node may have synced a batch of 
 
 ## An unwritable identity directory
 
-The same rollback was missed without any bound if the identity directory refused writes, and only the node's log said so. **That loss remains possible.**
-With the other holders down, the restored volume and the stale record are byte for byte those of a power loss at the time of the snapshot, after which the node must serve. A mark on the data volume does not help a snapshot from before the first failed record.
-Only a node that stops acknowledging could prevent it, and one read-only mount on a majority would then stop the cluster.
+The same rollback was missed without any bound if the identity directory refused writes, and only the node's log said so.
 
-The node now reports a record that has failed, or has taken 10 s, as the problem `identity_unwritable`, in `leasekv status` and in the alert for degraded machines.
-`TestUnwritableIdentityDirectoryIsReported` and `TestOverdueRecordCountsAsFailed` show that. The loss is that of the variant `reboot` of `block_rollback_across_reboot` in test/knownissues, whose node has no record either.
+**Fix.** The node reports a record that has failed, or has taken 10 s, as the problem `identity_unwritable`, and keeps the file `unrecorded` in its data directory until a record succeeds.
+At the first start of a boot, its log end is *unproved* if that file exists, or if it cannot rewrite the record. It then waits for every voter, as after [a suspected rollback](rollback-without-holders.md), or recovers through a leader.
+Unlike that suspicion, this one ends even if a majority has it, so a shard still serves after a power loss of all its machines.
+A default directory that is unusable at the start was ignored altogether. Now its record of the log end counts, if it has one. 0.4.0 wrote none, so its installations without a writable directory start as before.
+
+**What remains, and why.** The failure begins after the snapshot, and ends before the start. With the other holders down, both volumes are then byte for byte those of a power loss at the time of the snapshot, after which the node must serve.
+Only a node that stops acknowledging could prevent it. One full or read-only mount on a majority would then stop a cluster that 0.4.0 keeps running. If all holders are rolled back with unwritable directories, the loss is unnoticed too.
+
+**Tests.** `TestUnwritableIdentityDirectoryHidesNoRollback`, `TestShardWithUnwritableIdentityDirectoriesServesAfterAPowerLoss` and `TestUnwritableIdentityDirectoryIsReported` run real nodes.
+`TestLogEndIsUnprovedAfterARebootUnlessItsRecordWasKept`, `TestUnprovedLogEndNeedsAnAnswerFromEveryVoter` and `TestOverdueRecordCountsAsFailed` cover the rules. The simulator has no unwritable identity directory.
+`TestKnownIssueRollbackIsHiddenByAFailureOfTheIdentityDirectoryThatLeavesNoTrace` shows what remains.
+
+**Cost.** One synchronous write at the first start of a boot. A shard that needs such a node stays down while another voter is away. If a majority restarts again during that wait, it needs `leasekv recover`.

@@ -91,3 +91,15 @@ func TestDifferentLastGenerationChangesTheHashAtItsFirstUse(t *testing.T) {
 		require.NotEqual(t, first.GetDataHash(), second.GetDataHash())
 	}
 }
+
+// journal/bugs/old-restore-truncates-generations.md.
+func TestKnownIssueUndeclaredUnixExpiryOutlastsALaterTTL(t *testing.T) {
+	shard := replayAsRelease040(t, func(source *testShard) {
+		source.runCommand(newSet("card", "100", 0))
+		source.runCommand(newKeyCommand(OpExpire, "card", time.Hour, testUnixExpiry))
+	})
+	shard.runCommand(newKeyCommand(OpExpire, "card", time.Minute, 0))
+	shard.shardVersion = raft.FeatureVersionCorrections
+	shard.runCommand(newSet("other", "100", 0))
+	require.Equal(t, testUnixExpiry, shard.GetUnixExpiry([]byte("card")), "the known issue is fixed")
+}
