@@ -12,8 +12,13 @@ func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsReco
 // DistrustLogEnd replaces SuspectRollback if storage only lacks the record that would show a rollback. The node waits
 // for every voter too, but a suspected majority does not stop it, because a power loss of all machines has that effect.
 func (c *Core) DistrustLogEnd() {
-	if c.SuspectRollback(); c.restart.check != nil {
-		c.restart.check.isLogEndUnproved = true
+	c.SuspectRollback()
+	c.restart.markLogEndUnproved()
+}
+
+func (g *restartGuard) markLogEndUnproved() {
+	if g.check != nil {
+		g.check.isLogEndUnproved = true
 	}
 }
 
