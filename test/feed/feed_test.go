@@ -4,6 +4,7 @@ package feed_test
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -119,7 +120,12 @@ func TestCommandContinuesFromItsCheckpointAfterACrashOfTheCluster(t *testing.T) 
 	checkpointPath := filepath.Join(t.TempDir(), "checkpoint.json")
 	arguments := []string{"feed", "--data-dir", string(f.Directory), "--checkpoint", checkpointPath, "--from", "end", "--exit-at-end"}
 	listKeys := func() (keys []string) {
-		for line := range strings.Lines(testcluster.RequireSuccess(t, arguments...)) {
+		// The standard error may report the wait for an election.
+		command := exec.CommandContext(testcluster.NewContext(t), testcluster.GetBinary(t), arguments...)
+		command.Stderr = t.Output()
+		output, err := command.Output()
+		require.NoError(t, err)
+		for line := range strings.Lines(string(output)) {
 			var record struct{ Key string }
 			require.NoError(t, json.Unmarshal([]byte(line), &record), line)
 			keys = append(keys, record.Key)
