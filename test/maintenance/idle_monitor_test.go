@@ -45,7 +45,8 @@ func TestMachinesWithoutNodesAnswerTheHealthChecks(t *testing.T) {
 			for index, name := range []string{"m4", "m5"} {
 				startMachine(t, clusterFile, name, "--join")
 				waitForResponse(3+index, "/livez", "200 live")
-				waitForResponse(3+index, "/metrics", "404 404 page not found")
+				waitForResponse(3+index, "/metrics", "200 ")
+				waitForResponse(3+index, adminapi.MachinePath, "404 404 page not found")
 			}
 
 			// m5 becomes the fourth machine, so m4 must release that port.

@@ -59,11 +59,12 @@ func NewHandler(options Options) http.Handler {
 	return h
 }
 
-// NewIdleHandler returns the health checks of a machine without nodes. Their responses are constant, so they need no check of the sender.
+// NewIdleHandler returns the health checks and the empty metrics of a machine without nodes. Their responses are constant, so they need no check of the sender.
 func NewIdleHandler() http.Handler {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+adminapi.LivenessPath, serveLiveness)
 	routes.HandleFunc("GET "+adminapi.ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) { writeReadiness(writer, nil) })
+	routes.Handle("GET /metrics", newMetricsHandler()) // Prometheus reports any other status as a machine that is down.
 	return routes
 }
 
