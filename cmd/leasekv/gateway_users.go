@@ -23,13 +23,18 @@ func (f *gatewayFlags) shareUsers(ctx context.Context, options *gateway.Options)
 	switch cache := configuration.GetInheritedCache(); {
 	case options.Security == nil:
 	case len(f.seeds) == 0 && cache != "":
-		if !cache.Exists() {
+		hasDocument, renewalTime := cache.Exists(), time.Now()
+		if !hasDocument {
 			f.refuseInstalledUsers(ctx, cache, options.Security)
 		}
 		cache.EnforceMinimumUsersRevision(ctx, options.Security)
 		cache.ShareUsers(ctx, options.Security, options.Logger)
 		lease := adminclient.UsersLease{LoadClient: f.loadAdminClient, MachineName: f.machineName, Store: options.Security, Duration: adminclient.UsersConfirmationTimeout}
-		go lease.RenewUntilDone(ctx)
+		if hasDocument {
+			renewalTime = lease.AcquireFirstTerm(ctx)
+			options.Security.ReloadFiles(options.Logger)
+		}
+		go lease.RenewUntilDone(ctx, renewalTime)
 	default:
 		var table atomic.Pointer[routing.Table]
 		options.OnTable = table.Store

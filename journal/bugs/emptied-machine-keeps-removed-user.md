@@ -13,5 +13,4 @@ A lease for every gateway would let a fault of the admin ports stop all payments
 
 **Cost.** With a silent retired host, a command that can withdraw access took 44 s, of which 32 s are that wait. Each secured gateway asks a node of its machine every 5 s. After 30 s without a majority it answers `TRYAGAIN` instead of holding requests.
 
-**Open.** The first term begins with the gateway's start. A machine that was replaced while it was down, and starts without reaching another, grants the previous access for 30 s: `TestKnownIssueReplacedMachineThatStartsAloneAdmitsARemovedUser`.
-Starting without a term would close that, and make the first gateways of every restarted cluster refuse connections instead of holding requests. That was not tried. A gateway of 0.4.0 has no lease.
+**Limits.** A gateway of 0.4.0 has no lease. The first term has [its own rule](replaced-machine-admits-former-users.md).

@@ -111,7 +111,7 @@ func TestGatewayOfAMachineThatMayHaveLostItsNodesNeedsAMajority(t *testing.T) {
 		} else {
 			store.ConfirmUsers()
 		}
-		go adminclient.UsersLease{LoadClient: loadClient, MachineName: name, Store: store, Duration: 3 * time.Second}.RenewUntilDone(t.Context())
+		go adminclient.UsersLease{LoadClient: loadClient, MachineName: name, Store: store, Duration: 3 * time.Second}.RenewUntilDone(t.Context(), time.Now())
 	}
 	waitForState("m1", true)
 	waitForState("m2", false)

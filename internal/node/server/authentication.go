@@ -27,6 +27,9 @@ const (
 const (
 	// maxVerifyCount bounds the connections that one iteration checks and closes after a change of the users.
 	maxVerifyCount = 32
+	// A gateway whose users have never been confirmed delays a connection's first request for firstUsersTimeout before it refuses it.
+	firstUsersTimeout      = 2 * time.Second
+	firstUsersPollInterval = 50 * time.Millisecond
 	// implicitUser is the user of AUTH with one argument, as in Redis.
 	implicitUser     = "default"
 	plaintextRefusal = "-ERR this port requires TLS\r\n"
@@ -54,6 +57,8 @@ type admissionState struct {
 	unverified    []*connection
 	// areUsersUnconfirmed is that of security.Status.
 	areUsersUnconfirmed bool
+	// hasHadConfirmedUsers stays true after the first confirmation.
+	hasHadConfirmedUsers bool
 }
 
 // login is what a connection authenticated with. It is checked again when the users change.
@@ -68,6 +73,8 @@ type pendingState struct {
 	requestCount, inputSize      int
 	// hasWaited is set when the next request has waited for admission.ThrottleDelay.
 	hasWaited bool
+	// usersWaitTime counts toward firstUsersTimeout.
+	usersWaitTime time.Duration
 }
 
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
@@ -77,6 +84,7 @@ func (s *Server) SetSecurity(state *security.State) {
 	}
 	s.certificates, s.users, s.usersDigest = state.Certificates, state.Users, state.Status.Users
 	s.admission.areUsersUnconfirmed = state.Status.AreUsersUnconfirmed
+	s.admission.hasHadConfirmedUsers = s.admission.hasHadConfirmedUsers || !state.Status.AreUsersUnconfirmed
 	s.admission.unverified = slices.Collect(maps.Keys(s.admission.authenticated))
 }
 
@@ -191,6 +199,12 @@ func (c *connection) getUnconfirmedUsersError() error {
 func (c *connection) parsePendingRequest(input []byte) (consumed int) {
 	pending := c.pending
 	if c.isEnding {
+		return 0
+	}
+	if c.node == nil && !c.server.admission.hasHadConfirmedUsers && pending.usersWaitTime < firstUsersTimeout {
+		pending.usersWaitTime += firstUsersPollInterval
+		pending.throttleTimer.Reset(firstUsersPollInterval)
+		c.socket.PauseInput()
 		return 0
 	}
 	if !pending.hasWaited && c.server.admission.throttle.IsThrottled(c.socket.GetRemoteAddress().Addr(), time.Now()) {

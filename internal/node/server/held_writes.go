@@ -2,7 +2,10 @@ package server
 
 import "errors"
 
-var errAccessChanged = errors.New("the user's access has changed while the write waited")
+var (
+	errAccessChanged    = errors.New("the user's access has changed while the write waited")
+	errUsersLeaseExpiry = errors.New(unconfirmedUsersMessage)
+)
 
 // WriteHolder is a Session that holds writes, as for a leader or the script worker.
 type WriteHolder interface {
@@ -37,8 +40,15 @@ func (c *connection) cancelHeldWrites(role role) {
 	rules := c.server.users.GetRules(c.login.user)
 	// A node also queues a read-only script as a write, which an unchanged role still allows.
 	if role == roleConnect || role != c.role && !role.Includes(roleWrite) || rules != nil && (c.rules == nil || rules.String() != c.rules.String()) {
-		holder.CancelWrites(errAccessChanged)
+		holder.CancelWrites(c.server.getCancellationCause())
 	}
+}
+
+func (s *Server) getCancellationCause() error {
+	if s.areUsersUnconfirmed() {
+		return errUsersLeaseExpiry
+	}
+	return errAccessChanged
 }
 
 // recordLoginChange precedes the assignment of next to c.login. The writes before a RESET or an AUTH can no longer be checked
@@ -52,6 +62,6 @@ func (c *connection) recordLoginChange(next login) {
 func (c *connection) cancelWritesOfFormerLogin() {
 	if holder, isHolder := c.session.(WriteHolder); isHolder && c.mayHoldWritesOfFormerLogin {
 		c.mayHoldWritesOfFormerLogin = false
-		holder.CancelWrites(errAccessChanged)
+		holder.CancelWrites(c.server.getCancellationCause())
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"maps"
@@ -103,7 +104,37 @@ func TestWaitingWriteFailsOnceTheUsersAreUnconfirmed(t *testing.T) {
 	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
 	h.waitUntil("the users", func() bool { return h.server.GetUsersDigest() != "" })
 	endWait()
-	require.Contains(t, <-replies, "TRYAGAIN the request was not executed")
+	reply := <-replies
+	require.Contains(t, reply, "TRYAGAIN the request was not executed")
+	require.Contains(t, reply, unconfirmedUsersMessage)
+}
+
+func TestStartingGatewayDelaysAuthUntilItsUsersAreConfirmed(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startHarness(t)
+	store.ConfirmUsersUntil(time.Time{})
+	store.ReloadFiles(slog.New(slog.DiscardHandler))
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	login, err := directory.GetOperatorSource()()
+	require.NoError(t, err)
+	socket, err := tls.Dial("tcp", h.address, login.ConfigureTLS(h.address))
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	var c *connection
+	h.callOnLoop(func() {
+		c = h.lastHandler.(*connection)
+		c.node, c.pending.usersWaitTime = nil, -time.Hour // It acts as that of a gateway, and does not reach firstUsersTimeout.
+	})
+	_, err = io.WriteString(socket, "AUTH "+login.User+" "+login.Secret+"\r\n")
+	require.NoError(t, err)
+	h.waitUntil("a delayed AUTH", func() bool { return c.pending.usersWaitTime > -time.Hour || c.pending.requestCount > 0 })
+	store.ConfirmUsers()
+	store.ReloadFiles(slog.New(slog.DiscardHandler))
+	h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	reply, err := bufio.NewReader(socket).ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, "+OK\r\n", reply)
 }
 
 func TestRefusalForUnconfirmedUsersExtendsToTheRestOfThePipeline(t *testing.T) {

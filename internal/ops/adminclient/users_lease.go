@@ -57,37 +57,69 @@ type UsersLease struct {
 	Duration time.Duration
 }
 
-// RenewUntilDone returns when ctx is done. The first term begins with the call.
-func (l UsersLease) RenewUntilDone(ctx context.Context) {
+// AcquireFirstTerm leaves the users unconfirmed unless one renewal succeeds, because the machine may have been replaced while it was down.
+// It returns the argument of RenewUntilDone. A call of Store.ReloadFiles must follow.
+func (l UsersLease) AcquireFirstTerm(ctx context.Context) (renewalTime time.Time) {
+	l.Store.ConfirmUsersUntil(time.Time{})
+	if startTime := time.Now(); l.renewTerm(ctx, time.Time{}) {
+		return startTime
+	}
+	return time.Time{}
+}
+
+// RenewUntilDone returns when ctx is done. renewalTime is the start of the current term, or zero before the first.
+func (l UsersLease) RenewUntilDone(ctx context.Context, renewalTime time.Time) {
 	const renewalsPerTerm, retriesPerTerm = 6, 60
-	renewalTime, interval := time.Now(), l.Duration/renewalsPerTerm
-	for clock.SleepUntilDone(ctx, interval) {
+	for isRenewed := !renewalTime.IsZero(); ; {
+		interval := l.Duration / retriesPerTerm
+		if isRenewed {
+			interval = l.Duration / renewalsPerTerm
+		}
+		if !clock.SleepUntilDone(ctx, interval) {
+			return
+		}
 		startTime := time.Now()
-		switch client, err := l.LoadClient(); {
-		case err != nil: // The supervisor reports a damaged file.
-		case client.document == nil: // Users change only through the files.
+		if isRenewed = l.renewTerm(ctx, renewalTime); isRenewed {
 			renewalTime = startTime
-		case l.Store.GetState().Users.GetRevision() < client.document.GetUsersRevision(): // The store is about to load them.
-		case l.mayBeMember(ctx, client):
-			renewalTime, interval = startTime, l.Duration/renewalsPerTerm
-			l.Store.ConfirmUsers()
-		case l.hasConfirmedUsers(ctx, client):
-			renewalTime, interval = startTime, l.Duration/renewalsPerTerm
-			l.Store.ConfirmUsersUntil(renewalTime.Add(l.Duration))
-		default:
-			interval = l.Duration / retriesPerTerm
-			l.Store.ConfirmUsersUntil(renewalTime.Add(l.Duration))
 		}
 	}
 }
 
+// renewTerm reports whether a new term has begun. renewalTime is that of RenewUntilDone.
+func (l UsersLease) renewTerm(ctx context.Context, renewalTime time.Time) bool {
+	startTime, isFirstTerm := time.Now(), renewalTime.IsZero()
+	switch client, err := l.LoadClient(); {
+	case err != nil: // The supervisor reports a damaged file.
+	case client.document == nil && !isFirstTerm: // Users change only through the files.
+		return true
+	case l.Store.GetState().Users.GetRevision() < client.document.GetUsersRevision(): // The store is about to load them.
+	case client.document == nil && client.IsUnadopted(ctx), client.document != nil && l.mayBeMember(ctx, client, isFirstTerm):
+		l.Store.ConfirmUsers()
+		return true
+	case l.hasConfirmedUsers(ctx, client):
+		l.Store.ConfirmUsersUntil(startTime.Add(l.Duration))
+		return true
+	case !isFirstTerm:
+		l.Store.ConfirmUsersUntil(renewalTime.Add(l.Duration))
+	}
+	return false
+}
+
 // mayBeMember is false if the machine has no nodes, or if each is stopped or has no leader, so that they may have been replaced.
-// A fault of the admin ports or of the certificate files alone does not end the lease of a machine with nodes.
-func (l UsersLease) mayBeMember(ctx context.Context, client *Client) bool {
+// A fault of the admin ports or of the certificate files alone does not end the lease of a machine with nodes, nor does it begin one.
+func (l UsersLease) mayBeMember(ctx context.Context, client *Client, isFirstTerm bool) bool {
 	defer client.pooled.CloseIdleConnections()
+	if isFirstTerm { // Silent nodes delay the start of the gateway only once.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+	}
 	return slices.ContainsFunc(client.cluster.GetMachineNodes(l.MachineName), func(node topology.Node) bool {
 		status, err := client.GetStatus(ctx, node)
-		return !errors.Is(err, syscall.ECONNREFUSED) && (err != nil || status.Replica.Leader != 0)
+		if err != nil {
+			return !isFirstTerm && !errors.Is(err, syscall.ECONNREFUSED)
+		}
+		return status.Replica.Leader != 0
 	})
 }
 
