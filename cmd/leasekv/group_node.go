@@ -39,6 +39,7 @@ func newGroupNodeCommand() *cobra.Command {
 				return err
 			}
 			options.Cluster, options.Document, options.HasDocumentCache = document.BuildGroup(cluster.RestoreListenHost(base, self.Machine)), document, true
+			options.DocumentCache = cache
 			options.ID, options.DataDirectory, options.Logger = self.ID, cache.GetNodeDirectory(document, self.ID), newLogger(command)
 			return runNodeWithIdentity(command.Context(), options, identityDirectory, formatGroupIdentityName(document, self.Machine))
 		},

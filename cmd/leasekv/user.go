@@ -128,6 +128,8 @@ func keepSecretOnFailure(secretFile string, change func() error) error {
 }
 
 func editClusterUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, edit security.UserEdit) (outdatedMachines []string, err error) {
+	directory := adminapi.GetSecurityDirectory(client.GetCluster())
+	previous, _ := directory.ReadUsers() // This host needs no users file.
 	users, outdatedMachines, err := client.EditUsers(ctx, edit)
 	if err != nil {
 		return nil, err
@@ -136,8 +138,7 @@ func editClusterUsers(ctx context.Context, command *cobra.Command, client *admin
 	if len(outdatedMachines) > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "the machines that have not confirmed them (%s) get them when they return\n", strings.Join(outdatedMachines, ", "))
 	}
-	directory := adminapi.GetSecurityDirectory(client.GetCluster())
-	if err = directory.SaveUsers(users); err == nil {
+	if err = directory.SaveUsersUnlessOlder(users, previous.GetRevision()); err == nil {
 		printWrittenFiles(command, directory.GetUsersFile())
 	}
 	return outdatedMachines, err

@@ -31,6 +31,7 @@ type heldDocument struct {
 	incarnation    raft.HistoryID
 	revision       configuration.Revision
 	sharedSettings topology.Settings
+	users          string
 }
 
 func (n *node) openDocumentHolder() error {
@@ -45,7 +46,7 @@ func (n *node) openDocumentHolder() error {
 func (n *node) isGroupNode() bool { return configuration.IsGroupNode(n.self.ID) }
 
 func (h *documentHolder) holdDocument(document *configuration.Document, encoded []byte) {
-	h.held.Store(&heldDocument{encoded, document.Incarnation, document.Revision, document.ListSettings(true)})
+	h.held.Store(&heldDocument{encoded, document.Incarnation, document.Revision, document.ListSettings(true), document.Users})
 	if h.node.security != nil {
 		h.node.security.SetSharedUsers(document.Users)
 		h.node.security.ConfirmUsers()
@@ -103,6 +104,10 @@ func (h *documentHolder) OfferDocument(ctx context.Context, request adminapi.Doc
 			return err
 		}
 	}
+	held := h.getHeld()
+	if kept := document.KeepWithdrawals(&configuration.Document{Incarnation: held.incarnation, Revision: held.revision, Users: held.users}); kept != document {
+		document, request.Document = kept, configuration.EncodeDocument(kept)
+	}
 	h.holdDocument(document, request.Document)
 	return nil
 }
@@ -117,6 +122,12 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 		if response.IsLeader, response.HasLeader = stored.isLeader, stored.hasLeader; query.HasStored && !query.OmitsUsers {
 			response.StoredDocument = stored.encoded
 		}
+	} else if cache := h.node.options.DocumentCache; query.HasStored && cache != "" {
+		cached, err := cache.LoadDocument()
+		if err != nil {
+			return response, err
+		}
+		response.CachedUsersRevision = new(cached.GetUsersRevision())
 	}
 	held, members := h.getHeld(), h.node.members
 	response.ConfigurationStatus, response.Incarnation = h.getStatus(held), members.origin.Load()

@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // openSecurity loads the machine's security files and keeps them current, if the cluster is secured.
@@ -23,19 +20,10 @@ func (n *node) openSecurity() (err error) {
 	if document, cache := n.options.Document, n.options.DocumentCache; document != nil {
 		cache.EnforceMinimumUsersRevision(ctx, n.security)
 		n.security.SetSharedUsers(document.Users)
-		n.security.ReloadFiles(n.logger)
-	} else if cache.HasUnconfirmedMark() {
-		n.security.ConfirmUsersUntil(time.Time{})
-		n.security.ReloadFiles(n.logger)
-		go func() {
-			for clock.SleepUntilDone(ctx, configuration.UsersPollInterval) {
-				if !cache.HasUnconfirmedMark() {
-					n.security.ConfirmUsers()
-					return
-				}
-			}
-		}()
+	} else {
+		cache.EnforceUnconfirmedMark(ctx, n.security)
 	}
+	n.security.ReloadFiles(n.logger)
 	n.closeFunctions = append(n.closeFunctions, func() error {
 		cancel()
 		return nil

@@ -13,4 +13,10 @@ A document does not name its ancestors, so the log may also be a mere predecesso
 
 **Cost.** Each `recover` fetches one document from each machine. A user that only one history has added must be added again. A leader of 0.4.0 does not report its log's document.
 
-**Open.** Until that `recover`, the higher revision is in force. Machines must accept it from each other while the group has no leader, and cannot tell it from a successor.
+## Before that `recover`
+
+Within one epoch the revision of the users only rises, so a later document with a lower one proves a fork. A supervisor or node that gets such a document keeps its revision of the users, and only the access that both versions grant.
+If that would leave no admin, it keeps its own users. `TestLongerHistoryOfAForkedGroupUndoesNoLaterRemoval` and `TestOnlyALowerRevisionOfUsersInOneEpochIsRestricted` show it. A node parses the users once more for each change of them.
+
+**Open.** That attempt does not help if the longer history also has the later change of users: `TestKnownIssueLaterUsersOfAForkedGroupReadmitARemovedUserUntilRecover`. Its document then equals a valid successor in which an operator has restored the user, and machines must accept those from each other while the group has no leader.
+The machines of the longer history also keep their users, because they take no document with a lower index, and its settings prevail everywhere. A list of ancestors in the document could detect these cases. It was not built: a writer of 0.4.0 drops unknown fields.

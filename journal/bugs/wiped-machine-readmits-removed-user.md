@@ -17,4 +17,13 @@ While that exists, a node without a document admits no user on its client port. 
 
 **Tests.** `TestNodesOfAWipedMachineAdmitNoUserUntilItHasTheDocument`, `TestEmptyNodesOfANewClusterAdmitTheUsersOfTheirFile`.
 
-**Open.** The admin and monitor ports use the installed file. The machine looks like the last one of a destroyed cluster, on which `recover --start-empty --remove-unreachable` must authenticate with that file.
+## The admin and monitor ports
+
+They admitted every user of the installed file, or of a restored snapshot. While the users are unconfirmed, they now answer 503 to every role below `admin`. Machines' certificates and the health checks are unaffected.
+
+**Test.** `TestAdminAndMonitorPortsAdmitOnlyAnAdminWhileUsersAreUnconfirmed`.
+
+**Cost.** Prometheus reports such a machine as down until it reaches the others, unless it scrapes as an admin.
+
+**Open.** A former admin secret still works there: `TestKnownIssueAdminPortOfAWipedMachineAdmitsARevokedSecret`. Compare a machine whose peers are cut off and have revoked the secret with the last machine of a destroyed cluster, in which the secret is valid.
+Both have the same files and get the same requests. The second must admit `recover --start-empty --remove-unreachable` with that secret, so the first admits it too.

@@ -37,29 +37,15 @@ func TestKnownIssueAdminPortOfAWipedMachineAdmitsARevokedSecret(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// The test writes the document that m3 would have after an undetected rollback and further changes.
-func TestKnownIssueLongerHistoryOfAForkedGroupReadmitsARemovedUserUntilRecover(t *testing.T) {
+// The test writes the document that m3 would have after an undetected rollback and a later change of users.
+func TestKnownIssueLaterUsersOfAForkedGroupReadmitARemovedUserUntilRecover(t *testing.T) {
 	c, _ := startClusterWithUsers(t, "former")
 	address, forked := c.getGatewayAddress("m1"), *c.getClient().GetDocument()
 	c.requireSuccess("user", "remove", "former")
 	c.waitForReply("WRONGPASS", address, "former", "PING")
-	forked.Revision.Index = c.getClient().GetDocument().Revision.Index + 100
+	forked.Users, forked.Revision.Index = c.formatLaterUsers(forked.Users), c.getClient().GetDocument().Revision.Index+100
 	c.killMachines(firstMachines...)
 	require.NoError(t, supervisor.Directory(c.getPath("m3")).GetDocumentCache().SaveDocument(&forked))
 	c.startMachines("m3", "m1")
-	c.waitForReply("PONG", address, "former", "PING")
-}
-
-func TestKnownIssueReplacedMachineThatStartsAloneAdmitsARemovedUser(t *testing.T) {
-	c, _ := startClusterWithUsers(t, "former")
-	address := c.getGatewayAddress("m3")
-	c.requireSuccess("certs", "m4=127.0.0.1")
-	c.copyFile("operator/security/machine-m4.pem", "first/security/machine-m4.pem")
-	c.killMachines("m3")
-	c.startMachines("m4")
-	c.requireSuccess("member", "move", "--from=m3", "m4=127.0.0.1")
-	c.requireSuccess("user", "remove", "former")
-	c.killMachines("m1", "m2", "m4")
-	c.startMachines("m3")
 	c.waitForReply("PONG", address, "former", "PING")
 }

@@ -47,6 +47,8 @@ type ConfigurationResponse struct {
 	HasLeader bool `json:"has_leader,omitempty"`
 	// StoredDocument answers ?stored in the configuration group. It is that of the node's log, whereas Document may have come from any machine.
 	StoredDocument []byte `json:"stored_document,omitempty"`
+	// CachedUsersRevision answers ?stored on a shard's node that has a supervisor. It is that of the users with which the node would restart.
+	CachedUsersRevision *uint64 `json:"cached_users_revision,omitempty"`
 }
 
 // NodeDetails holds the state that the reconciler compares with the document.

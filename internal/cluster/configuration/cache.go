@@ -82,6 +82,23 @@ func (f CacheFile) HasUnconfirmedMark() bool {
 	return f != "" && !errors.Is(err, fs.ErrNotExist)
 }
 
+// EnforceUnconfirmedMark leaves the users of store unconfirmed while the mark exists, until it gets those of a document.
+// A call of store.ReloadFiles must follow.
+func (f CacheFile) EnforceUnconfirmedMark(ctx context.Context, store *security.Store) {
+	if !f.HasUnconfirmedMark() {
+		return
+	}
+	store.ConfirmUsersUntil(time.Time{})
+	go func() {
+		for clock.SleepUntilDone(ctx, UsersPollInterval) {
+			if !f.HasUnconfirmedMark() {
+				store.ConfirmUsers()
+				return
+			}
+		}
+	}()
+}
+
 func (f CacheFile) replaceFile(path string, data []byte) error {
 	directory := filepath.Dir(string(f))
 	if err := os.Mkdir(directory, 0o700); err == nil {

@@ -36,6 +36,9 @@ const handshakeInterval = 2 * time.Millisecond
 
 var errNotAuthenticated = errors.New("the user or the secret is missing or wrong")
 
+// The role admin is exempt, because the repair of a cluster that has only wiped or restored machines needs it.
+var errUnconfirmedUsers = errors.New("this machine cannot fetch the current users, and admits only the role admin until it has them")
+
 // Guard protects one server. It is safe for concurrent use.
 type Guard struct {
 	store     *security.Store
@@ -101,6 +104,8 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 	case actual == security.RoleNone:
 		header.Set("WWW-Authenticate", `Basic realm="leasekv"`)
 		return http.StatusUnauthorized, errNotAuthenticated
+	case actual != security.RoleAdmin && g.store.GetState().Status.AreUsersUnconfirmed && !g.IsFromMachine(request):
+		return http.StatusServiceUnavailable, errUnconfirmedUsers
 	case actual < required:
 		return http.StatusForbidden, fmt.Errorf("this request needs the role %s, but the credentials have the role %s", required, actual)
 	case !g.admitConnection(request.Context()):

@@ -109,6 +109,17 @@ func (d Directory) SaveUsers(users *Users) error {
 	return d.runLocked(func() error { return d.writeUsers(users) })
 }
 
+// SaveUsersUnlessOlder is SaveUsers, unless the file has a revision above that of users and of replaced, as after a concurrent command.
+// replaced is the revision that the file had when the caller began.
+func (d Directory) SaveUsersUnlessOlder(users *Users, replaced uint64) error {
+	return d.runLocked(func() error {
+		if current, _ := d.ReadUsers(); current.GetRevision() > max(users.revision, replaced) { // A missing or invalid file is replaced.
+			return nil
+		}
+		return d.writeUsers(users)
+	})
+}
+
 // EditUsers applies edit to the users file.
 func (d Directory) EditUsers(edit UserEdit) error {
 	return d.runLocked(func() error {

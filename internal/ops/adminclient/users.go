@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // usersTimeout bounds the wait for running nodes, and then that for running gateways, to apply new users.
@@ -58,20 +59,27 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	}); err != nil {
 		return nil, nil, err
 	}
-	outdatedMachines = store.GetClient().waitForNodeUsers(ctx, confirmation)
-	return result, store.GetClient().waitForGatewayUsers(ctx, confirmation, outdatedMachines), nil
+	stored := store.GetClient()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go confirmation.collectLaterDigests(ctx, store)
+	outdatedMachines = stored.waitForNodeUsers(ctx, confirmation)
+	return result, stored.waitForGatewayUsers(ctx, confirmation, outdatedMachines), nil
 }
 
 // usersConfirmation says which responses prove that a process enforces changed users.
 type usersConfirmation struct {
-	digest string
+	digest   string
+	revision uint64
+	// laterDigests has a key for the users of each later command, which has started from the changed ones.
+	laterDigests sync.Map
 	// admittingMachines have accepted the operator before a change that revokes its secret, so a later refusal proves that change.
 	// Another machine may refuse because it has missed an earlier one.
 	admittingMachines []string
 }
 
-func (c *Client) newUsersConfirmation(ctx context.Context, users *security.Users, operator credentials.Credentials) usersConfirmation {
-	confirmation := usersConfirmation{digest: users.ComputeDigest()}
+func (c *Client) newUsersConfirmation(ctx context.Context, users *security.Users, operator credentials.Credentials) *usersConfirmation {
+	confirmation := &usersConfirmation{digest: users.ComputeDigest(), revision: users.GetRevision()}
 	if users.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) == security.RoleNone {
 		responses, _ := c.CollectDetails(ctx, c.cluster.Nodes) // The other machines cannot confirm.
 		for node := range responses {
@@ -81,11 +89,26 @@ func (c *Client) newUsersConfirmation(ctx context.Context, users *security.Users
 	return confirmation
 }
 
-func (u usersConfirmation) checkResponse(machineName, digest string, err error) error {
+// collectLaterDigests follows the storing of the change, and returns when ctx is done. A higher revision alone
+// proves nothing, because an offline edit or another epoch can lack the change.
+func (u *usersConfirmation) collectLaterDigests(ctx context.Context, store *DocumentStore) {
+	const pollInterval = 250 * time.Millisecond
+	epoch := store.GetClient().document.Revision.Epoch
+	for clock.SleepUntilDone(ctx, pollInterval) {
+		err := store.ConfirmDocument(ctx)
+		document := store.GetClient().document
+		if users := security.SelectUsers(nil, document.Users); err == nil && document.Revision.Epoch == epoch && users.GetRevision() > u.revision {
+			u.laterDigests.Store(users.ComputeDigest(), true)
+		}
+	}
+}
+
+func (u *usersConfirmation) checkResponse(machineName, digest string, err error) error {
+	_, isLater := u.laterDigests.Load(digest)
 	switch isRefusal := errors.Is(err, ErrAccessDenied) || errors.Is(err, respconn.ErrAuthentication); {
 	case isRefusal && slices.Contains(u.admittingMachines, machineName):
 		return nil
-	case isRefusal, err == nil && digest != u.digest:
+	case isRefusal, err == nil && digest != u.digest && !isLater:
 		return errOtherUsers
 	}
 	return err
@@ -130,7 +153,7 @@ func (c *Client) ListMachinesWithOtherUsers(ctx context.Context, users *security
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-func (c *Client) waitForNodeUsers(ctx context.Context, confirmation usersConfirmation) (outdatedMachines []string) {
+func (c *Client) waitForNodeUsers(ctx context.Context, confirmation *usersConfirmation) (outdatedMachines []string) {
 	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
 	silent, _ := c.OfferDocument(ctx, nodes, c.document)
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
@@ -155,7 +178,7 @@ func (c *Client) waitForNodeUsers(ctx context.Context, confirmation usersConfirm
 }
 
 // waitForGatewayUsers returns skippedMachines and the other machines whose gateway has not confirmed users.
-func (c *Client) waitForGatewayUsers(ctx context.Context, confirmation usersConfirmation, skippedMachines []string) (outdatedMachines []string) {
+func (c *Client) waitForGatewayUsers(ctx context.Context, confirmation *usersConfirmation, skippedMachines []string) (outdatedMachines []string) {
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
 	defer cancel()
 	names := c.cluster.GetMachineNames()
@@ -172,13 +195,20 @@ func (c *Client) waitForGatewayUsers(ctx context.Context, confirmation usersConf
 	return slices.DeleteFunc(outdatedMachines, func(name string) bool { return name == "" })
 }
 
-// checkGatewayUsers asks the supervisor, or else the gateway itself.
-func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, confirmation usersConfirmation) error {
+// checkGatewayUsers asks the supervisor, or else the gateway itself, or else a node. Each confirms only users that the machine has stored.
+func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, confirmation *usersConfirmation) error {
 	var actual string
 	status, err := c.GetMachineStatus(ctx, machineName)
+	if errors.Is(err, ErrNoSupervisor) && c.hasOutdatedRemovedNode(ctx, machineName, confirmation) {
+		return errOtherUsers
+	}
 	switch address, hasGateway := c.cluster.FindGatewayAddress(machineName); {
-	case err == nil && status.Gateway == nil, errors.Is(err, ErrNoSupervisor) && !hasGateway:
+	case err == nil && status.UsersRevision != nil && *status.UsersRevision < confirmation.revision:
+		return errOtherUsers
+	case err == nil && status.Gateway == nil:
 		return nil
+	case errors.Is(err, ErrNoSupervisor) && !hasGateway:
+		return c.checkCachedUsers(ctx, machineName, confirmation)
 	case err == nil && status.Gateway.Report != nil:
 		actual = status.Gateway.Report.Users
 	case errors.Is(err, ErrNoSupervisor), errors.Is(err, ErrAccessDenied) && hasGateway:
@@ -190,6 +220,30 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, conf
 		actual = fields["users_digest"]
 	}
 	return confirmation.checkResponse(machineName, actual, err)
+}
+
+// hasOutdatedRemovedNode reports whether a removed node of the named machine still responds, and has other users.
+func (c *Client) hasOutdatedRemovedNode(ctx context.Context, machineName string, confirmation *usersConfirmation) bool {
+	nodes := slices.DeleteFunc(slices.Clone(c.document.RemovedNodes), func(node topology.Node) bool { return node.Machine != machineName })
+	return ForEachNode(nodes, func(node topology.Node) error {
+		if status, err := c.GetSecurityStatus(ctx, node); err == nil {
+			return confirmation.checkResponse(machineName, status.Users, nil)
+		}
+		return nil
+	}) != nil
+}
+
+// checkCachedUsers returns nil unless the nodes of the named machine would restart with earlier users.
+func (c *Client) checkCachedUsers(ctx context.Context, machineName string, confirmation *usersConfirmation) error {
+	nodes := c.cluster.GetMachineNodes(machineName)
+	if len(nodes) == 0 {
+		return nil
+	}
+	report, err := c.fetchConfiguration(ctx, nodes[0], c.document.Revision, "&stored")
+	if err == nil && report.CachedUsersRevision != nil && *report.CachedUsersRevision < confirmation.revision {
+		return errOtherUsers
+	}
+	return confirmation.checkResponse(machineName, confirmation.digest, err)
 }
 
 // SelectAuthenticatingMachines omits those of names that have no nodes and do not respond. The document keeps a machine after its retirement.

@@ -36,7 +36,12 @@ func (s *supervisor) openGuard(ctx context.Context, cluster *topology.Cluster, n
 		return nil, err
 	}
 	logger := s.Logger.With("machine", node.Machine)
-	s.Directory.GetDocumentCache().ShareUsers(ctx, store, logger)
+	cache := s.Directory.GetDocumentCache()
+	if !cache.Exists() {
+		cache.EnforceUnconfirmedMark(ctx, store)
+	}
+	cache.EnforceMinimumUsersRevision(ctx, store)
+	cache.ShareUsers(ctx, store, logger)
 	go store.WatchFiles(ctx, logger, func() {})
 	auditHandler := slog.NewTextHandler(auditWriter(s.Directory.joinPath(logDirectoryName)), nil)
 	return httpguard.New(store, slog.New(slog.NewMultiHandler(logger.Handler(), auditHandler))), nil

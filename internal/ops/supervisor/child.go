@@ -73,6 +73,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 // which would otherwise occupy one thread for each running node.
 func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart bool) processExit {
 	startTime := time.Now()
+	defer s.trackNodeProcess(node)()
 	command := s.newNodeCommand(node)
 	output, err := command.StderrPipe()
 	if err == nil {

@@ -69,6 +69,7 @@ func (s *supervisor) refreshDocument(ctx context.Context) error {
 	if document == known || document.Incarnation != s.client.GetCluster().Incarnation && (known != nil || s.Directory.hasNodeFiles()) {
 		return nil
 	}
+	document = document.KeepWithdrawals(known)
 	cluster, err := document.ApplyToCluster(s.client.GetCluster())
 	if err != nil {
 		return err
@@ -171,6 +172,7 @@ func (s *nodeSet) followShardLayout(ctx context.Context, node topology.Node) {
 // applyDocument saves the document first, because a new node reads its own ports from it.
 func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Document) error {
 	previous := s.cluster.Load()
+	document = document.KeepWithdrawals(s.document.Load())
 	cluster, err := document.ApplyToCluster(previous)
 	if err == nil {
 		s.recordUsersRevision(document)
@@ -182,6 +184,7 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	if err != nil {
 		return err
 	}
+	s.recordListingDocument(document)
 	s.document.Store(document)
 	s.updateProcesses(ctx, cluster)
 	if cluster.GatewayPort != previous.GatewayPort {

@@ -67,7 +67,9 @@ type supervisor struct {
 	counterFile *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
-	isReady    atomic.Bool
+	// listingDocuments maps the *topology.Node of each running process to the last *configuration.Document that has listed it.
+	listingDocuments sync.Map
+	isReady          atomic.Bool
 	// hasReservedCPUs is true if it was given all CPUs of the host, and has left some to clients.
 	hasReservedCPUs bool
 }
