@@ -4,10 +4,20 @@ The gateway dropped the held writes of a closed connection, because the client h
 
 It now polls a paused socket for the close, and any request that has waited marks the whole session.
 
-## Open: a close behind a full socket
+## A close behind a full socket
 
-The client's FIN follows its unsent data, so no poll shows it. The first replies after the outage cause a reset, and the writes that were admitted until then execute: 39 in one run of `abandoned_pipeline_executes_after_outage`.
-These remedies were examined, and none was built:
+The client's FIN follows its unsent data, so no poll shows it. The first reply after the outage causes a reset, and the writes that were admitted until then executed: 5,338 in each of three runs on processes, with distinct keys.
+
+**Fix.** Once a write has waited 250 ms and the socket may be full, the session sends only its first request. The others follow 250 ms after its next reply, unless a reset has closed the connection. One write executed in each of three runs, and 60,000 increments of a live client kept their order.
+
+**Tests.** `TestOnlyTheFirstRequestOfAFullSocketExecutesBeforeItsResetCanArrive` and `TestCloseProbesKeepTheOrderAndAnswerEveryRequest`.
+
+**Cost.** A bulk load loses about 300 ms after each stall. While its first request waits for a failed shard, its writes to a shard that has recovered wait too, and can time out with `TRYAGAIN`.
+
+## Open: the first write
+
+`abandoned_pipeline_executes_after_outage` shows it. A closed socket and a blocked sender emit the same segments until they get new data, or until their send buffer is drained. The only data that a RESP2 client accepts is the reply to its first request, which is either a result or a refusal.
+So a gateway must execute that write, refuse it to live clients too, or buffer an amount that only the client's kernel knows:
 
 | Remedy | Obstacle |
 |---|---|

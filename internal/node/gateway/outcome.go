@@ -32,7 +32,7 @@ func (s *session) detectOrphan(r *request) bool {
 // isCancelled reports whether a router must return r instead of sending it.
 func (r *request) isCancelled() bool {
 	isForbidden := r.isForbidden()
-	r.isOutOfOrder = r.class.IsWrite() && !r.queue.maySend(r)
+	r.isOutOfOrder = r.class.IsWrite() && (!r.queue.maySend(r) || r.awaitsCloseProbe())
 	return isForbidden || r.isOutOfOrder
 }
 

@@ -63,6 +63,7 @@ type session struct {
 
 	// isOrphaned is explained at maxOrphanAge.
 	isOrphaned bool
+	probe      closeProbe
 
 	hasHadReply, requiresQuorum, isScheduled, isClosed bool
 }
@@ -168,6 +169,9 @@ func (s *session) popRequest() {
 		s.socket.Output = r.filterReply(s.socket.Output, reply)
 	} else {
 		s.socket.Output = append(s.socket.Output, reply...)
+	}
+	if isComplete {
+		s.probe.recordOutput(s.backend.coarseTime)
 	}
 	s.backend.releaseRequest(r)
 }

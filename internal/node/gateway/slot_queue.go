@@ -77,6 +77,8 @@ func (q *slotQueue) startRequests() {
 func (q *slotQueue) mayStart(r *request) bool {
 	if s := r.session; r.isPostponed {
 		return r == s.head && !s.client.IsOutputFull()
+	} else if s.probe.isActive && r.awaitsCloseProbe() {
+		return false
 	}
 	return r.class.IsWrite() == q.head.class.IsWrite() && r.isReadOnlyScript == q.head.isReadOnlyScript && (!r.isScript || r == q.head || q.hasScripts)
 }

@@ -76,11 +76,11 @@ func (s *session) ImportState(state server.SessionState) {
 // so the reads of an orphan wait for a leader unless other clients need its connection.
 func (b *backend) checkWatchedSessions() {
 	for s := range b.watchedSessions {
-		if s.head != nil && s.client.AreConnectionsScarce() && s.detectOrphan(s.head) {
+		if s.checkCloseProbe(); s.head != nil && s.client.AreConnectionsScarce() && s.detectOrphan(s.head) {
 			s.client.CloseOrphan()
 		} else if b.coarseTime-s.arrivals.sampleTime >= sampleInterval {
 			endOffset := s.client.MeasureWaitingInput()
-			if s.arrivals.addSample(endOffset, b.coarseTime); endOffset == 0 && !s.client.IsInputStopped() {
+			if s.arrivals.addSample(endOffset, b.coarseTime); endOffset == 0 && !s.client.IsInputStopped() && !s.probe.isActive {
 				delete(b.watchedSessions, s)
 			}
 		}

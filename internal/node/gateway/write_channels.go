@@ -27,7 +27,7 @@ func (h *writeLinkHost) OpenChannel(opened routing.LinkChannel[*request]) routin
 
 func (h *writeLinkHost) BeginWrite(channel *writeChannel, routed *routedRequest) (command []byte, user string) {
 	r := routed.Payload
-	if len(r.data) > readlink.MaxWriteSize || !r.isSequenceable || !r.queue.maySendOn(r, channel) || r.isForbidden() {
+	if len(r.data) > readlink.MaxWriteSize || !r.isSequenceable || !r.queue.maySendOn(r, channel) || r.isForbidden() || r.awaitsCloseProbe() {
 		return nil, ""
 	}
 	if h.local != nil && r.user != r.session.client.GetUser() { // The service takes the user from the connection.

@@ -1,0 +1,66 @@
+package gateway
+
+import "time"
+
+const (
+	// minFullSocketSize is less than the unread input of any socket whose receive window is closed.
+	minFullSocketSize = 16 << 10
+	// resetTimeout is the time within which a closed client answers a reply with a reset, also through a proxy.
+	resetTimeout = 250 * time.Millisecond
+)
+
+// closeProbe finds a close whose FIN is behind more input than the socket holds. Only a reply provokes the reset that shows it.
+// So after maxOrphanAge, a session with a full socket sends no write but its first request until resetTimeout after its next reply.
+type closeProbe struct {
+	isActive bool
+	// hasReplied is true once that reply is in the output.
+	hasReplied bool
+	// time is that of the last reply of the session, or of the end of the last probe.
+	time time.Duration
+}
+
+func (p *closeProbe) recordOutput(now time.Duration) {
+	if !p.hasReplied {
+		p.time, p.hasReplied = now, p.isActive
+	}
+}
+
+// awaitsCloseProbe reports whether r must not be sent yet. It starts a probe if r has waited too long.
+func (r *request) awaitsCloseProbe() bool {
+	s := r.session
+	if !r.class.IsWrite() || r.cancelCause != nil {
+		return false
+	}
+	if !s.probe.isActive {
+		if s.backend.coarseTime-max(r.startTime, s.progressTime, s.probe.time) < maxOrphanAge || !s.hasFullSocket() {
+			return false
+		}
+		s.probe.isActive = true
+		s.WatchInput()
+	}
+	return s.probe.hasReplied || r != s.head && (r.fanOut == nil || r.fanOut.whole != s.head)
+}
+
+func (s *session) hasFullSocket() bool {
+	return !s.isOrphaned && s.client.IsInputStopped() && s.client.MeasureWaitingInput()-s.client.GetInputOffset() >= minFullSocketSize
+}
+
+// checkCloseProbe ends a probe that has provoked no reset, and schedules the writes that have waited for it.
+func (s *session) checkCloseProbe() {
+	if !s.probe.hasReplied || s.backend.coarseTime-s.probe.time < resetTimeout {
+		return
+	}
+	s.probe = closeProbe{time: s.backend.coarseTime}
+	for r := s.head; r != s.nextAdmitted; r = r.next {
+		requests := []*request{r}
+		if r.fanOut != nil {
+			requests = r.fanOut.parts
+		}
+		for _, waiting := range requests {
+			if waiting.queue != nil && waiting == waiting.queue.head {
+				s.changedSlots = append(s.changedSlots, waiting.slot)
+			}
+		}
+	}
+	s.scheduleRun()
+}

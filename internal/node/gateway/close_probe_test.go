@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+func (s *simulation) countExecutedWrites() (count int) {
+	for _, op := range s.operations {
+		count += len(op.executionSteps)
+	}
+	return count
+}
+
+// holdPipeline queues requestCount writes in an outage of one second. The first has firstClass.
+func holdPipeline(t *testing.T, firstClass routing.Class, requestCount int, waitingSize int64) (*simulation, *simulatedClient) {
+	s := newSimulation(t, 1)
+	c := s.clients[0]
+	s.backend.options.RetryTimeout, s.backend.shards = time.Minute, nil
+	s.backend.adoptTable(s.backend.table)
+	s.paused, c.waitingOffset, c.session.expectedReplySize = s.leader, waitingSize, 0
+	s.queueOperation(c, firstClass, 0)
+	for index := 1; index < requestCount; index++ {
+		s.queueOperation(c, []routing.Class{routing.PlainWrite, routing.DeduplicatedWrite}[index%2], index%3)
+	}
+	c.session.RunQueue()
+	s.runFor(time.Second)
+	s.paused = ""
+	return s, c
+}
+
+func TestOnlyTheFirstRequestOfAFullSocketExecutesBeforeItsResetCanArrive(t *testing.T) {
+	const requestCount = 20
+	for _, firstClass := range []routing.Class{routing.PlainWrite, routing.DeduplicatedWrite} {
+		for _, isClosed := range []bool{true, false} {
+			expectedCount := 1
+			s, c := holdPipeline(t, firstClass, requestCount, minFullSocketSize)
+			for s.now < time.Minute && len(c.listOutcomes()) == 0 {
+				s.runFor(routing.MonitorInterval)
+			}
+			s.runFor(resetTimeout / 2)
+			require.Equal(t, expectedCount, s.countExecutedWrites(), "class %d", firstClass)
+			if isClosed {
+				c.session.Close()
+			} else {
+				expectedCount += requestCount - 1
+			}
+			s.runFor(2 * time.Second)
+			require.Equal(t, expectedCount, s.countExecutedWrites(), "class %d", firstClass)
+			require.Empty(t, s.backend.slotQueues)
+			require.Zero(t, s.backend.forbiddenWriteCount)
+		}
+	}
+}
+
+func TestSocketThatCanShowACloseGetsNoProbe(t *testing.T) {
+	_, c := holdPipeline(t, routing.PlainWrite, 20, minFullSocketSize-1)
+	require.False(t, c.session.probe.isActive)
+}
+
+func TestCloseProbesKeepTheOrderAndAnswerEveryRequest(t *testing.T) {
+	probeStepCount, outcomeCounts := 0, map[string]int{}
+	for seed := range uint64(200) {
+		s := newSimulation(t, seed)
+		if router := s.backend.shards[0].main.router; seed%2 == 0 {
+			s.writeLink = &simulatedWriteLink{writeLinkHost: writeLinkHost{backend: s.backend}, shard: &s.simulatedShard}
+			s.link = &simulatedLink{backend: s.backend, shard: &s.simulatedShard}
+			router.UseLinks(s.link)
+			router.UseWriteLinks(s.writeLink)
+		} else {
+			router.UseWriteLinks(nil)
+		}
+		isWaiting := func(c *simulatedClient) bool { return !c.session.IsEmpty() }
+		for step := 0; step < 8000 || slices.ContainsFunc(s.clients, isWaiting) && s.now < time.Minute; step++ {
+			for _, c := range s.clients {
+				if c.waitingOffset = c.inputOffset + minFullSocketSize*int64(step/500%2); c.session.probe.isActive {
+					probeStepCount++
+				}
+			}
+			if step == 8000 {
+				s.paused = ""
+			}
+			s.backend.checkWatchedSessions()
+			s.runStep(step < 8000)
+		}
+		for _, c := range s.clients {
+			require.NoError(t, s.checkReplies(c, outcomeCounts), "seed %d", seed)
+		}
+		require.Empty(t, s.backend.slotQueues, "seed %d", seed)
+	}
+	t.Log(probeStepCount, outcomeCounts)
+	require.Positive(t, probeStepCount)
+}
