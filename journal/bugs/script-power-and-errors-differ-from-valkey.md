@@ -8,3 +8,6 @@
 `error`, `select`, shifts, `tonumber`, `math.mod` and the text of a numeric argument follow Valkey. docs/commands.md lists what remains.
 
 **Test.** `TestScriptsMatchValkey` and `TestPowerIsCorrectlyRounded`.
+
+**Later,** a model tester of the clients found that `string.format` wrote `%E` of infinity in lower case, and `%x`, `%o` and `%u` of any number from 2⁶³ as 2⁶³. Both are fixed, and in the same test.
+`bit` beyond 2⁵¹, where LuaBitOp defines no result, was left as it is, because programs may have stored hashes that 0.4.0 computed.

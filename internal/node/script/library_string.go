@@ -137,13 +137,17 @@ func (d *directive) formatArgument(state *lua.LState, index int) string {
 	case 'd', 'i':
 		return d.formatNumber('d', int64(checkNumber(state, index)))
 	case 'u':
-		return d.formatUnsigned('d', uint64(int64(checkNumber(state, index))))
+		return d.formatUnsigned('d', convertToUnsigned(checkNumber(state, index)))
 	case 'o', 'x', 'X':
-		return d.formatUnsigned(d.verb, uint64(int64(checkNumber(state, index))))
+		return d.formatUnsigned(d.verb, convertToUnsigned(checkNumber(state, index)))
 	case 'e', 'E', 'f', 'g', 'G':
 		number := checkNumber(state, index)
 		if math.IsInf(number, 0) || math.IsNaN(number) {
-			return d.padText(formatNumber(lua.LNumber(number)))
+			text := formatNumber(lua.LNumber(number))
+			if d.verb == 'E' || d.verb == 'G' {
+				text = strings.ToUpper(text)
+			}
+			return d.padText(text)
 		}
 		if d.precision < 0 {
 			d.precision = 6
@@ -187,4 +191,12 @@ func (d *directive) padText(text string) string {
 		return text + padding
 	}
 	return padding + text
+}
+
+// convertToUnsigned returns the two's complement of a negative number.
+func convertToUnsigned(number float64) uint64 {
+	if number >= 1<<63 && number < 1<<64 {
+		return uint64(number)
+	}
+	return uint64(int64(number))
 }
