@@ -14,7 +14,7 @@ Each check ran once, with its usual number of trials, on a busy host. The last t
 | `stalled_pipeline_reordered` | With both libraries, 1,000 of 1,000 reads preceded their deletion |
 | `rueidis_redirected_to_first_node` | 16,246 increments were reordered in the second trial |
 | `rueidis_splits_retried_call` | A call was reordered in the third trial |
-| `unnamed_redis_py_swaps_replies` | **No wrong reply** in three failovers without a name, or in three with another name. [Partly fixed](bugs/redis-py-threads-swap-replies.md#without-the-name) |
+| `unnamed_redis_py_swaps_replies` | **No wrong reply** in three failovers without a name, or in three with another name. A variant that was not kept got one in its first trial, from the `TRYAGAIN` of an `MGET` in a migrating slot, and none in three without the migration. [Partly fixed](bugs/redis-py-threads-swap-replies.md#without-the-name) |
 | `redis_py_asyncio_resends_writes` | 74 calls of `INCR` gave 75 |
 | `redis_py_asyncio_repeats_answered_commands` | 1 of 5,734 acknowledged keys was deleted again |
 | `redis_py_asyncio_shifts_pipeline_replies` | With a blocked event loop, 3 of 1,200 pipelines approved the empty card. A paused primary caused none |

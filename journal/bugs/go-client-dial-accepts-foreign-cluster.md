@@ -12,6 +12,11 @@ Members that are down never cause that. With `ClusterID`, the rule applies only 
 **What remains, and why.** Take the addresses A and B, where A is silent. In run 1, A is retired and B intended. In run 2, A is intended and B foreign. The client receives the same bytes, nothing favours either address, and run 1 is a healthy cluster that must be usable.
 With aliases, no member list names A, so run 1 may as well have a member at A that is down, and any number of such addresses.
 
+If all addresses lead to the foreign cluster, as after their reuse, the client gets exactly the replies of a correct setup, so only `ClusterID` or `Incarnation` can help.
+
+**An attempt that failed.** A build refused to start if any silent address was no member. `dial_takes_foreign_cluster_in_outage` passed, but `TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses` failed for healthy clusters with one retired address.
+Replacing one seed machine would then keep every application from starting, while aliases and reused addresses would still mislead it. A record of former members cannot prevent that, because clusters have kept only their recent ones.
+
 **Tests.** `TestDialComparesSlowAddresses`, `TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses` and test/stockclients/seeds_test.go. On real processes, `Dial` fails with `ErrWrongNode` in both cases.
 
 **Cost.** A silent address delays `Dial` by 1 s, and a silent majority by 5 s. A program whose addresses are mostly retired machines does not start. An example that cannot decide waits 2 s.
