@@ -14,6 +14,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
+// StartingShardAdvice follows a refusal that a starting shard causes.
+const StartingShardAdvice = "a plan is adding this shard: start its machines and wait for it with leasekv plan wait, or end it with leasekv plan cancel"
+
 // ConnectShard returns a link to the slot table of shard.
 func (c *Client) ConnectShard(ctx context.Context, shard int) *slotlink.Link {
 	return slotlink.New(ctx, c, shard, c.cluster.GetShardNodes)

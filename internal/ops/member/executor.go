@@ -112,7 +112,7 @@ func (e changeExecutor) executeStep(ctx context.Context, o *Operator, document *
 	}
 	next, found := computeNextStep(document, e.run.FindPlan(document), e.shard, func(node topology.Node) bool {
 		_, err := o.getClient().GetStatus(ctx, node)
-		return err == nil
+		return err == nil && !isImpairedReplacement(o.getClient().GetShardStatus(ctx, node.Shard), node)
 	})
 	recorded := document.FindLayout(e.shard)
 	if !found {

@@ -23,6 +23,9 @@ type shardHealth struct {
 
 func observeShard(ctx context.Context, client *adminclient.Client, shard int) (shardHealth, error) {
 	status := client.GetShardStatus(ctx, shard)
+	if status.IsStarting {
+		return shardHealth{}, fmt.Errorf("%s: %s", status.DescribeProblems(), adminclient.StartingShardAdvice)
+	}
 	if !status.IsServing {
 		return shardHealth{}, errors.New(status.DescribeProblems())
 	}
@@ -105,10 +108,19 @@ func (h shardHealth) checkVoters(next topology.Layout) error {
 			return fmt.Errorf("node %d runs, but its replacement does not, which leasekv member cancel would remove: %w", node.Replaces, err)
 		}
 		if err := h.checkVoter(node.ID); err != nil && isReplacing && h.checkVoter(node.Replaces) == nil {
-			return fmt.Errorf("node %d is caught up, but its replacement is not: %w", node.Replaces, err)
+			return fmt.Errorf("node %d is caught up, but its replacement is not, which leasekv member cancel would remove: %w", node.Replaces, err)
 		}
 	}
 	return checkQuorum(next, h.checkVoter)
+}
+
+// isImpairedReplacement reports whether node is not caught up although the voter that it replaces is. checkVoters then keeps that voter.
+func isImpairedReplacement(status adminclient.ShardStatus, node topology.Node) bool {
+	if !status.IsServing {
+		return false
+	}
+	health := shardHealth{ShardStatus: status, leader: status.FindLeaderMember().Status}
+	return health.checkVoter(node.ID) != nil && health.checkVoter(node.Replaces) == nil
 }
 
 // checkQuorum returns an error unless a majority of the voters of layout pass checkVoter.

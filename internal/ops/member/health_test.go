@@ -38,6 +38,15 @@ func TestVoterIsNotRemovedForALessHealthyReplacement(t *testing.T) {
 			replacement.setStatus(&health.Members[3], &peers[3])
 			err := health.checkVoters(topology.Layout{Nodes: []topology.Node{{ID: 1}, {ID: 2}, {ID: 4}}})
 			require.Equal(t, replacement.severity > former.severity, err != nil, "%s node, %s replacement: %v", formerName, replacementName, err)
+
+			// A cancellation never makes a step that checkVoters refuses.
+			health.IsServing = true
+			plan := Plan{targets: []topology.Layout{health.layout}}
+			plan.isRunning = func(node topology.Node) bool { return health.checkRunning(node.ID) == nil }
+			plan.isImpairedReplacement = func(node topology.Node) bool { return isImpairedReplacement(health.ShardStatus, node) }
+			plan.CancelChanges()
+			require.Equal(t, err != nil, plan.targets[0].FindNode(4) == nil, "%s node, %s replacement", formerName, replacementName)
+			require.NoError(t, health.checkVoters(plan.targets[0]), "%s node, %s replacement", formerName, replacementName)
 		}
 	}
 }

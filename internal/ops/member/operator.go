@@ -140,6 +140,7 @@ func (o *Operator) NewPlan(ctx context.Context) *Plan {
 	plan.isRunning = func(node topology.Node) bool {
 		return getStatus().Shards[node.Shard].Members[node.Replica].Status != nil
 	}
+	plan.isImpairedReplacement = func(node topology.Node) bool { return isImpairedReplacement(getStatus().Shards[node.Shard], node) }
 	plan.getFormerVoterShards = func() map[raft.NodeID]int {
 		shards := map[raft.NodeID]int{}
 		for _, shard := range getStatus().Shards {

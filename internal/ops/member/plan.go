@@ -48,6 +48,8 @@ type Plan struct {
 	reserveBoundPorts func()
 	// isRunning takes a node of cluster.
 	isRunning func(node topology.Node) bool
+	// isImpairedReplacement, unless nil, takes a node of cluster.
+	isImpairedReplacement func(node topology.Node) bool
 	// getFormerVoterShards, unless nil, returns the shard of each recently removed voter.
 	getFormerVoterShards func() map[raft.NodeID]int
 }
@@ -135,10 +137,12 @@ func resumeChanges(layout *topology.Layout) {
 }
 
 // CancelChanges removes the learners. A replacement that votes already is completed instead,
-// unless it is down and the node that it replaces runs.
+// unless it is less healthy than the node that it replaces.
 func (p *Plan) CancelChanges() {
 	for shard := range p.targets {
-		cancelChanges(&p.targets[shard], p.isRunning)
+		cancelChanges(&p.targets[shard], func(node topology.Node) bool {
+			return p.isRunning(node) && (p.isImpairedReplacement == nil || !p.isImpairedReplacement(node))
+		})
 	}
 }
 
