@@ -94,6 +94,8 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 	if r.isForced && groupErr == nil && store.ConfirmDocument(ctx) == nil {
 		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
 	}
+	// Only the followers of other shards may have had slot tables before the new epochs.
+	hasSlotTables = hasSlotTables || wasNeeded && r.isForced && reshard.HasSlotTables(ctx, store.GetClient())
 	if hasSlotTables && wasNeeded && r.isForced {
 		// The reassignment may fail, and the document may be one from before the moves.
 		if _, tableErr := reshard.FindShardsWithoutTable(ctx, store.GetClient(), true); tableErr != nil {

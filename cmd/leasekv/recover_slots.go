@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
@@ -31,21 +30,22 @@ func (r recoverCommand) recoverSlots(ctx context.Context, store *adminclient.Doc
 	return reassignSlots(ctx, r.output, store, r.options.StartsEmpty)
 }
 
-// checkMissedMoves sets the Obstacle of each of plans whose shard could serve a slot that has moved. It returns client with the newest
-// document, which store, unless nil, also gets.
+// checkMissedMoves sets the Obstacle or the DisabledSlots of each of plans whose shard could serve a slot that has moved. It returns
+// client with the newest document, which store, unless nil, also gets.
 func (r recoverCommand) checkMissedMoves(ctx context.Context, client *adminclient.Client, store *adminclient.DocumentStore, plans []backup.RecoveryPlan) (*adminclient.Client, error) {
-	var seeds []topology.Node
+	var seeds []reshard.Seed
+	var removedMachines []string
 	for _, plan := range plans {
-		if plan.Obstacle == nil && plan.MayLoseWrites() {
-			seeds = append(seeds, plan.Seed.Node)
+		if removedMachines = append(removedMachines, plan.ListRemovedMachines()...); plan.Obstacle == nil && plan.MayLoseWrites() {
+			seeds = append(seeds, reshard.Seed{Node: plan.Seed.Node, Status: plan.Seed.Inventory.Status})
 		}
 	}
-	document, obstacles, err := reshard.CheckRecoveredSlots(ctx, client, seeds)
+	conditions, err := reshard.CheckRecoveredSlots(ctx, client, seeds, removedMachines)
 	for index := range plans {
-		if plan := &plans[index]; plan.Obstacle == nil && !r.options.RemovesUnreachable {
-			plan.Obstacle = obstacles[plan.Shard]
-		}
+		plan := &plans[index]
+		plan.Obstacle, plan.DisabledSlots = cmp.Or(plan.Obstacle, conditions.Obstacles[plan.Shard]), conditions.DisabledSlots[plan.Shard]
 	}
+	document := conditions.Document
 	if err == nil && store != nil {
 		err = store.ObserveDocument(document)
 	}
@@ -66,11 +66,14 @@ func (r recoverCommand) findDocumentOfResize(ctx context.Context, store *admincl
 	}
 	client := store.GetClient()
 	document, silentMachines, err := reconciler.SurveyMachines(ctx, client.WithCluster(r.configured.AdoptIncarnation(client.GetDocument().Incarnation)))
-	if err = cmp.Or(err, store.ObserveDocument(document)); err != nil || !isOutdated() || len(silentMachines) == 0 || r.options.RemovesUnreachable {
+	if r.options.RemovesUnreachable { // It cannot remove a machine that no shard of the document has.
+		silentMachines = slices.DeleteFunc(silentMachines, func(name string) bool { return len(client.GetCluster().GetMachineNodes(name)) > 0 })
+	}
+	if err = cmp.Or(err, store.ObserveDocument(document)); err != nil || !isOutdated() || len(silentMachines) == 0 {
 		return err
 	}
 	return fmt.Errorf("the cluster file has initial_shard_count, but no responding machine knows of a slot move; nothing was modified: "+
-		"start the machines that do not respond (%s), or add --remove-unreachable if they are permanently down", strings.Join(silentMachines, ", "))
+		"start the machines that do not respond (%s), on empty directories if their disks are lost", strings.Join(silentMachines, ", "))
 }
 
 // checkSlotsWithoutGroup returns an error if a shard awaits a reassignment, which needs a configuration group.

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -23,8 +25,12 @@ func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, erro
 }
 
 func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart) error {
+	disabledSlots, err := slot.ParseSet(start.DisabledSlots)
+	if err != nil {
+		return fmt.Errorf("disabled_slots: %w", err)
+	}
 	return b.runOperation(ctx, func(done func(error)) {
-		done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced, start.FeatureVersion, start.Dropped))
+		done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced, start.FeatureVersion, start.Dropped, disabledSlots...))
 	})
 }
 

@@ -23,7 +23,7 @@ func (n *node) buildSlotReport() (adminapi.SlotReport, error) {
 	report := adminapi.SlotReport{
 		Status: mover.Status{SlotStatus: state.GetSlotStatus(), DataSize: state.GetDataSize()},
 		Term:   route.Term, IsLeader: route.Leader == n.self.ID && !route.IsIsolated, Latencies: n.server.GetLatencies(),
-		FeedEnd: state.GetFeedEnd(),
+		FeedEnd: state.GetFeedEnd(), LastChangeID: state.GetLastChangeID(),
 	}
 	return report, state.CheckIntegrity()
 }

@@ -5,7 +5,7 @@
 **Cause.** Neither the survivor's log nor its document knew of a move, and `recover` took that for proof that there had been none. It went on after it had failed to confirm the document, and did not try with `--shard`.
 
 **Fix.** A log that may lack its end and has no slot table is continued only if the group confirms the document, every machine responds, the document records the shard's table, or another shard's leader has no table either.
-A cluster file with `initial_shard_count` adds its machines to those that must respond. `--remove-unreachable` gives up the silent ones, as for the group.
+A cluster file with `initial_shard_count` adds its machines to those that must respond. `--remove-unreachable` gives up [only those that it removes](recovery-cannot-prove-slot-move.md).
 
 **Tests.** `TestEveryRecoveryServesTheNewestCopyOfAMovedSlot`, and `TestServingShardProvesThatNoSlotHasMoved` for a cluster without moves.
 

@@ -39,3 +39,4 @@ Only a refusal of the undo excludes run B, and that is now the default. `--remov
 Without that override, a shard whose abandoned members are destroyed could never return to the removed nodes. `recover` cannot check a member that the table omits, because no node that it reaches knows of that member.
 
 Identity files do not affect step 3. The undo keeps the incarnation, and a machine that is down records no new epoch.
+Nor does the configuration group. If the abandoned members are the only machines that `recover` left, it has put the group on them, and that group confirms the same document in both runs.

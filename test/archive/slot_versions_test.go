@@ -11,6 +11,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/migrate/archive"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/sys/objectstore"
 )
@@ -36,6 +37,9 @@ func TestReplayStatesTheOwnerAndVersionOfAMovedSlot(t *testing.T) {
 		require.NoError(t, err)
 		actual := slot.NewClaimedMap(2, replayed.Claims).ListRuns()[0]
 		require.Equal(t, []any{shard, version}, []any{actual.Shard, actual.Version})
+		index := slices.IndexFunc(replayed.Sources, func(source backup.SlotSource) bool { return source.Slots.Contains(0) })
+		require.Equal(t, shard, replayed.Sources[index].Shard)
+		require.NotZero(t, replayed.Sources[index].FeedEnd.History)
 	}
 	moveSlots := func(slots, target string) {
 		testcluster.RequireSuccess(t, "shard", "move", "--slots", slots, "--to", target, "--data-dir", string(f.Directory))

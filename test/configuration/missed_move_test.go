@@ -3,6 +3,7 @@ package configuration
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -160,4 +161,126 @@ func TestServingShardProvesThatNoSlotHasMoved(t *testing.T) {
 	m.requireValue(otherKey, "1")
 	require.Contains(t, m.requireSuccess("recover", "--force", "--shard=0"), "shard 0 serves in epoch")
 	m.requireValue(movedKey, "1")
+}
+
+// TestRemovalOfUnreachableMembersDoesNotGiveUpAnotherShard also recovers the group without the machines that know of the move.
+func TestRemovalOfUnreachableMembersDoesNotGiveUpAnotherShard(t *testing.T) {
+	m := startSixMachines(t)
+	m.moveWithoutFirstMachine()
+	m.removePath("", "m2", "m3")
+	m.startMachines(firstMachines...)
+	m.waitForRecoveryPlan()
+	for _, flags := range [][]string{{"--shard=0", "--remove-unreachable"}, {"--remove-unreachable"}, {"--shard=0"}} {
+		require.Contains(t, m.requireFailure(append([]string{"recover", "--force"}, flags...)...), "(m4, m5, m6) may know of a slot move", flags)
+	}
+	m.startMachines(secondMachines...)
+	m.waitForOutput("reassigned the slots", "recover", "--force")
+	m.requireValue(movedKey, "2")
+	m.requireValue(keptKey, "1")
+}
+
+// TestRestoreSelectsTheLaterOfLogAndBackup moves the slots after both.
+func TestRestoreSelectsTheLaterOfLogAndBackup(t *testing.T) {
+	t.Parallel()
+	for name, variant := range map[string]struct{ hasEarlierMove, isBackupLater bool }{
+		"later backup": {isBackupLater: true}, "later backup with slot tables": {true, true}, "later log": {}, "later log with slot tables": {hasEarlierMove: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startSixMachines(t)
+			if variant.hasEarlierMove {
+				m.requireSuccess("shard", "move", "--slots=4500", "--to=1")
+			}
+			restore := []string{"restore", "--shard=1", "--input", m.getPath("backup")}
+			if !variant.isBackupLater {
+				m.requireSuccess("backup", "--output", m.getPath("backup"))
+				m.setKeys("2")
+			}
+			m.stopUpToDateFirstMachine()
+			m.setKeys("2")
+			if variant.isBackupLater {
+				m.requireSuccess("backup", "--output", m.getPath("backup"))
+			}
+			m.requireSuccess("shard", "move", "--slots", movedSlots, "--to=1")
+			m.stopMachines(slices.Concat(firstMachines[1:], secondMachines)...)
+			m.removeShardNodes("m2", "m3", "m4", "m5", "m6")
+			m.startAllMachines()
+			m.waitForRecoveryPlan()
+			m.waitForGroupLeader()
+			if variant.isBackupLater {
+				require.Contains(t, m.requireFailure(restore...), "run leasekv recover first")
+			}
+			require.Contains(t, m.requireFailure("recover", "--force"), "shard 0 serves in epoch")
+			m.requireSuccess(restore...)
+			m.requireValue(movedKey, "2")
+		})
+	}
+}
+
+// stopUpToDateFirstMachine stops m1 once it has applied all writes, and waits for the group's next leader.
+func (m missedMove) stopUpToDateFirstMachine() {
+	client := m.getClient()
+	leader, err := client.ConnectShard(m.t.Context(), 0).ReadReport()
+	require.NoError(m.t, err)
+	testcluster.WaitForValue(m.t, leader.FeedEnd.String(), func() string {
+		report, _ := client.GetSlotReport(m.t.Context(), client.GetCluster().GetMachineNodes("m1")[0])
+		return report.FeedEnd.String()
+	})
+	m.stopMachines("m1")
+	m.waitForGroupLeader()
+}
+
+// Only a node of a shard without a leader knows of the move, and shard 0 does not hear it.
+func TestRecoveryWithoutADocumentServesNoSlotDuringAPartition(t *testing.T) {
+	m := startSixMachines(t)
+	m.moveWithoutFirstMachine()
+	m.removeShardNodes("m2", "m3", "m5", "m6")
+	m.removePath("configuration", slices.Concat(firstMachines, secondMachines)...)
+	m.startMachines(secondMachines...)
+	m.requireSuccess("fault", "isolate", "--machine=m4,m5,m6")
+	m.startMachines(firstMachines...)
+	m.waitForRecoveryPlan()
+	testcluster.RequireSubstrings(t, m.requireFailure("recover", "--force", "--shard=0"), "shard 0 serves in epoch", "serves no slot")
+	m.requireMovedKeyRefused()
+
+	m.stopMachines(secondMachines...)
+	m.startMachines(secondMachines...)
+	m.waitForOutput("shard 1 serves in epoch", "recover", "--force")
+	require.Contains(t, m.requireSuccess("adopt"), "reassigned the slots")
+	m.requireValue(movedKey, "2")
+	m.requireValue(keptKey, "1")
+}
+
+// requireMovedKeyRefused asks the leader of shard 0, because a gateway could have the slot map of another shard.
+func (m missedMove) requireMovedKeyRefused() {
+	testcluster.WaitUntil(m.t, func() error {
+		leader, err := m.getClient().WaitForLeader(testcluster.NewContext(m.t), 0)
+		require.NoError(m.t, err)
+		actual := m.sendCommand(leader.GetClientAddress(), "", "GET", movedKey)
+		if require.NotEqual(m.t, "1", actual); !strings.Contains(actual, "does not serve slot") {
+			return fmt.Errorf("expected a refusal of the slot, actual %q", actual)
+		}
+		return nil
+	})
+}
+
+// The command is killed once the seed has started the epoch, and the machines restart without the shard that knows of the move.
+func TestKilledRecoveryLeavesTheSlotsDisabled(t *testing.T) {
+	m := startSixMachines(t)
+	m.moveWithoutFirstMachine()
+	m.removeShardNodes("m2", "m3")
+	m.removePath("configuration", slices.Concat(firstMachines, secondMachines)...)
+	m.startMachines(secondMachines...)
+	m.requireSuccess("fault", "isolate", "--machine=m4,m5,m6")
+	m.startMachines(firstMachines...)
+	m.waitForRecoveryPlan()
+	client := m.getClient()
+	command := testcluster.StartCommand(t, m.addFile([]string{"recover", "--force", "--shard=0"})...)
+	testcluster.WaitForValue(t, "true", func() string {
+		status, _ := client.GetStatus(t.Context(), client.GetCluster().GetMachineNodes("m1")[0])
+		return fmt.Sprint(status.Replica.Epoch > 0 && !status.Replica.IsLogObsolete)
+	})
+	command.Kill()
+	m.stopMachines(slices.Concat(secondMachines, firstMachines)...)
+	m.startMachines(firstMachines...)
+	m.requireMovedKeyRefused()
 }

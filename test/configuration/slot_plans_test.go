@@ -44,6 +44,9 @@ func TestResizeOutlastsItsCommandAndCanBeCancelled(t *testing.T) {
 	c.waitForOutput(`(?s)\n3 .* starting, without slots\n4 .* ok\n.*\(shard resize 5\) is running`, "status")
 	c.requireSuccess("status")
 	require.Contains(t, c.requireFailure("shard", "resize", "6"), "(shard resize 5) has not ended")
+	for _, command := range [][]string{{"drain", "m3"}, {"recover"}} {
+		require.Contains(t, c.requireFailure(command...), "leasekv plan cancel")
+	}
 	require.Contains(t, c.requireSuccess("plan", "cancel"), "retired shards 3 to 4")
 	c.requireMachines(firstMachines...)
 

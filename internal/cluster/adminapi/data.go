@@ -17,6 +17,9 @@ type EpochStart struct {
 	Dropped raft.Membership `json:"dropped,omitempty"`
 	// FeatureVersion is the lowest with which the epoch starts. The seed must support raft.FeatureVersionCorrections.
 	FeatureVersion raft.FeatureVersion `json:"feature_version,omitempty"`
+	// DisabledSlots is the text of the slot.Set that awaits a reassignment if the seed's log has no slot table.
+	// The seed must support raft.FeatureVersionCorrections.
+	DisabledSlots string `json:"disabled_slots,omitempty"`
 }
 
 // All but InventoryPath take POST requests, because they modify the node or return its data.

@@ -31,6 +31,8 @@ type SlotReport struct {
 	IsLeader  bool              `json:"is_leader"`
 	Latencies traffic.Latencies `json:"latencies"`
 	FeedEnd   kv.FeedID         `json:"feed_end"`
+	// LastChangeID is kv.State.GetLastChangeID. It is zero from release 0.4.0.
+	LastChangeID kv.FeedID `json:"last_change_id,omitzero"`
 }
 
 // StepResult is the outcome of a step, with a report from after its execution.

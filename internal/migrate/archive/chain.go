@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
@@ -53,6 +54,8 @@ type lineage struct {
 	spans []span
 	// claims is set by the replay to the part's elements of backup.Backup.Claims.
 	claims []slot.Claim
+	// source is set by the replay to the part's element of backup.Backup.Sources.
+	source backup.SlotSource
 	// The slots can be restored from the time of the base to completeTime.
 	completeTime Time
 	// unproven holds the exceptions, in order.

@@ -60,6 +60,7 @@ func (s *Selection) replayPart(ctx context.Context, partIndex int, state *kv.Sta
 		return err
 	}
 	part.claims = backup.ListClaims(state.GetSlotStatus(), part.base.shard, part.slots)
+	part.source = backup.SlotSource{Shard: part.base.shard, Slots: part.slots, FeedEnd: state.GetFeedEnd()}
 	return cmp.Or(s.replaySpans(ctx, part, state), state.CheckIntegrity())
 }
 
@@ -81,6 +82,9 @@ func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.St
 				logTimeLimit = min(logTimeLimit, record.LogTime)
 			} else {
 				lastTime = spooled.computeRecordTime(record)
+			}
+			if isIncluded {
+				part.source.Shard, part.source.FeedEnd = current.shard, record.ID
 			}
 			switch {
 			case !isIncluded:
@@ -133,7 +137,7 @@ func (s *Selection) WriteBackup(ctx context.Context, directory string, concurren
 		return nil, err
 	}
 	for _, part := range s.parts {
-		assembled.Claims = append(assembled.Claims, part.claims...)
+		assembled.Claims, assembled.Sources = append(assembled.Claims, part.claims...), append(assembled.Sources, part.source)
 	}
 	return assembled, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -27,9 +28,11 @@ type RecoveryPlan struct {
 	// Obstacle, if not nil, is why the plan cannot be executed.
 	Obstacle error
 	// Seed is the member whose log the new epoch continues. Its ID is raft.None if Obstacle prevents the choice.
-	Seed    Member
-	options RecoveryOptions
-	survey  shardSurvey
+	Seed Member
+	// DisabledSlots is that of adminapi.EpochStart. The caller sets it.
+	DisabledSlots slot.Set
+	options       RecoveryOptions
+	survey        shardSurvey
 	// lacksVoters is true if Seed is chosen, but the plan needs voters that do not respond.
 	lacksVoters bool
 	// divergedIDs lists the members whose data differs from a majority's.
@@ -64,6 +67,9 @@ func PlanRecovery(ctx context.Context, client *adminclient.Client, configured *t
 		plan := planShardRecovery(ctx, client, shard, options)
 		if plan.IsNeeded && plan.Obstacle == nil {
 			plan.Obstacle = plan.checkClusterFile(ctx, client, configured)
+		}
+		if plan.Obstacle != nil && client.GetCluster().IsShardStarting(shard) && client.GetDocument().FindSlotPlan() != nil {
+			plan.Obstacle = fmt.Errorf("%w; but %s", plan.Obstacle, adminclient.StartingShardAdvice)
 		}
 		plans[slices.Index(shards, shard)] = plan
 		denied := filterMembers(plan.Members, func(member *Member) bool { return errors.Is(member.Err, adminclient.ErrAccessDenied) })
@@ -189,6 +195,16 @@ func (p *RecoveryPlan) listUnreachable() []Member {
 	return filterMembers(p.Members, func(member *Member) bool { return member.Err != nil })
 }
 
+// ListRemovedMachines returns the machines of the members that the plan gives up as permanently down.
+func (p *RecoveryPlan) ListRemovedMachines() (names []string) {
+	if p.Obstacle == nil && p.options.RemovesUnreachable {
+		for _, member := range p.listUnreachable() {
+			names = append(names, member.Node.Machine)
+		}
+	}
+	return names
+}
+
 // MayLoseWrites reports whether the log of Seed may lack a committed entry.
 func (p *RecoveryPlan) MayLoseWrites() bool { return p.assessLoss(nil).isPossible() }
 
@@ -304,7 +320,10 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Clien
 	p.Seed = seed
 	next := p.computeNextLayout(epoch.number)
 	start := adminapi.EpochStart{Epoch: epoch.number, Members: next.GetMembership(), Fenced: listFencedIDs(fenced), Dropped: p.listDroppedMembers(next)}
-	if !seed.hasLog() {
+	if len(p.DisabledSlots) > 0 && !seed.acceptsFeatureVersion() {
+		return epoch, fmt.Errorf("node %d has become the seed, and its release cannot disable the slots", seed.Node.ID)
+	}
+	if start.DisabledSlots = p.DisabledSlots.String(); !seed.hasLog() {
 		start.FeatureVersion = chooseFeatureVersion(fenced, seed.Node.ID)
 	}
 	return epoch, adminclient.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, start))

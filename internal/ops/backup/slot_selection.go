@@ -129,12 +129,17 @@ func (b *Backup) selectRestoredSlots(ctx context.Context, client *adminclient.Cl
 	if needsSlotTable && !hasDocument {
 		return fmt.Errorf("slots have moved, so a restored shard needs a reassignment; nothing was modified: %w", adminclient.ErrNoGroup)
 	}
-	var claims []slot.Claim
+	var claims, raisedClaims []slot.Claim
 	if b.Manifest.ClusterID == client.GetCluster().ID && b.Manifest.Origin == targets[shards[0]].history.Origin {
-		claims = b.Claims
+		if claims = b.Claims; needsSlotTable {
+			var err error
+			if raisedClaims, err = b.raiseLaterCopies(ctx, client, shards); err != nil {
+				return fmt.Errorf("%w; nothing was modified", err)
+			}
+		}
 	}
 	for _, shard := range shards {
-		targets[shard].slots, targets[shard].needsSlotTable, targets[shard].claims = slotMap.GetSlots(shard), needsSlotTable, claims
+		targets[shard].slots, targets[shard].needsSlotTable, targets[shard].claims = slotMap.GetSlots(shard), needsSlotTable, slices.Concat(claims, raisedClaims)
 	}
 	b.OutdatedSlots = b.findOutdatedSlots(ctx, client, shards, reports, claims)
 	if !needsSlotTable {

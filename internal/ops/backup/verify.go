@@ -23,6 +23,8 @@ type Backup struct {
 	NeedsReassignment bool
 	// Claims state which shard has served each slot of the backup, and under which version. They omit the files without a slot table.
 	Claims []slot.Claim
+	// Sources state where the copy of each slot ends in the feed of the shard that served it.
+	Sources []SlotSource
 	// OutdatedSlots is set by RestoreShards. Other shards serve these slots from logs that precede the backup's copy.
 	OutdatedSlots slot.Set
 	slotMap       *slot.Map
@@ -42,33 +44,38 @@ func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 		return nil, err
 	}
 	for shard := range manifest.Shards {
-		if slots := b.slotMap.GetSlots(shard); manifest.statesSlots() && len(slots) > 0 {
-			table, err := readSlotTable(getShardPath(directory, shard))
+		if slots := b.slotMap.GetSlots(shard); len(slots) > 0 {
+			table, feedEnd, err := readSlotTable(getShardPath(directory, shard))
 			if err != nil {
 				return nil, err
 			}
-			b.Claims = append(b.Claims, ListClaims(table, shard, slots)...)
+			if b.Sources = append(b.Sources, SlotSource{Shard: shard, Slots: slots, FeedEnd: feedEnd}); manifest.statesSlots() {
+				b.Claims = append(b.Claims, ListClaims(table, shard, slots)...)
+			}
 		}
 	}
 	return b, nil
 }
 
-// readSlotTable returns the zero value if the shard file at path has no slot table.
-func readSlotTable(path string) (kv.SlotStatus, error) {
+// readSlotTable returns a zero table if the shard file at path has none.
+func readSlotTable(path string) (table kv.SlotStatus, feedEnd kv.FeedID, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return kv.SlotStatus{}, err
+		return table, feedEnd, err
 	}
 	defer file.Close()
 	reader, err := shardfile.NewReader(file)
 	if err != nil {
-		return kv.SlotStatus{}, err
+		return table, feedEnd, err
 	}
 	chunk, err := reader.ReadChunk()
-	if err != nil {
-		return kv.SlotStatus{}, err
+	if err == nil {
+		table, err = kv.FindSnapshotSlots(chunk)
 	}
-	return kv.FindSnapshotSlots(chunk)
+	if err == nil {
+		feedEnd, _, err = kv.FindSnapshotCursor(chunk)
+	}
+	return table, feedEnd, err
 }
 
 // ListClaims returns the elements of Backup.Claims for slots, which shard serves with table.

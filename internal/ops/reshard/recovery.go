@@ -5,43 +5,110 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-// CheckRecoveredSlots takes the seeds of new epochs whose logs may lack their end. It returns, by shard, an error for each that could
-// serve a slot that has moved: one without a slot table, unless the document is known to be current or no move can have begun.
-// The epochs must be started with the returned document, which is the newest that it has found, or nil.
-func CheckRecoveredSlots(ctx context.Context, client *adminclient.Client, seeds []topology.Node) (_ *configuration.Document, obstacles map[int]error, err error) {
-	seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed topology.Node) bool {
-		report, _ := client.GetSlotReport(ctx, seed) // An error proves no slot table.
-		return len(report.Runs) > 0
-	})
-	if len(seeds) == 0 {
-		return client.GetDocument(), nil, nil
-	}
-	document, silentMachines, err := findNewestDocument(ctx, client)
-	if err != nil || len(silentMachines) == 0 || precedesAllMoves(ctx, client, document) {
-		return document, nil, err
-	}
-	obstacles = map[int]error{}
-	for _, seed := range seeds {
-		if !isSlotTableRecorded(document, seed.Shard) {
-			obstacles[seed.Shard] = fmt.Errorf("machines that do not respond (%s) may know of a slot move that the log of node %d lacks: "+
-				"start them, or add --remove-unreachable if they are permanently down", strings.Join(silentMachines, ", "), seed.ID)
-		}
-	}
-	return document, obstacles, nil
+// Seed is the node whose log starts a new epoch, and may lack its end.
+type Seed struct {
+	topology.Node
+	Status replica.Status
 }
 
-// findNewestDocument also returns the machines that may hold a newer one.
+// RecoveredSlots holds the conditions under which no new epoch serves a slot that has moved. Its maps are indexed by shard.
+type RecoveredSlots struct {
+	// Document is the newest that was found, or nil. The epochs must be started with it.
+	Document *configuration.Document
+	// DisabledSlots holds adminapi.EpochStart.DisabledSlots.
+	DisabledSlots map[int]slot.Set
+	// Obstacles holds the reasons why an epoch must not start.
+	Obstacles map[int]error
+}
+
+// CheckRecoveredSlots handles the seeds without a slot table. If any node knows of slot tables, their epochs start with disabled
+// slots. Otherwise they need a proof that no move has begun. removedMachines are those that the same command gives up.
+func CheckRecoveredSlots(ctx context.Context, client *adminclient.Client, seeds []Seed, removedMachines []string) (RecoveredSlots, error) {
+	result := RecoveredSlots{Document: client.GetDocument(), DisabledSlots: map[int]slot.Set{}, Obstacles: map[int]error{}}
+	seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed Seed) bool { return hasSlotTable(ctx, client, seed.Node) })
+	if len(seeds) == 0 {
+		return result, nil
+	}
+	document, silentMachines, err := findNewestDocument(ctx, client)
+	if err != nil {
+		return result, err
+	}
+	result.Document = document
+	hasSlotTables := document != nil && document.LastMoveID > 0
+	if !hasSlotTables {
+		if hasSlotTables, err = surveySlotTables(ctx, client, document == nil); err != nil {
+			return result, err
+		}
+	}
+	if hasSlotTables {
+		for _, seed := range seeds {
+			result.DisabledSlots[seed.Shard], result.Obstacles[seed.Shard] = selectDisabledSlots(document, client.GetCluster().GetInitialShardCount(), seed)
+		}
+		return result, nil
+	}
+	silentMachines = slices.DeleteFunc(silentMachines, func(name string) bool { return slices.Contains(removedMachines, name) })
+	if len(silentMachines) > 0 && !precedesAllMoves(ctx, client, document) {
+		for _, seed := range seeds {
+			result.Obstacles[seed.Shard] = fmt.Errorf("machines that do not respond (%s) may know of a slot move that the log of node %d lacks: start them, on empty "+
+				"directories if their disks are lost, or remove them by recovering their shards in the same command with --remove-unreachable", strings.Join(silentMachines, ", "), seed.ID)
+		}
+	}
+	return result, nil
+}
+
+// selectDisabledSlots returns none for a shard that has no copy of its initial slots, and cannot serve them either.
+func selectDisabledSlots(document *configuration.Document, initialShardCount int, seed Seed) (slot.Set, error) {
+	isSupported, isEmpty := seed.Status.SupportedFeatureVersion >= raft.FeatureVersionCorrections, seed.Status.KeyCount == 0 && seed.Status.RequestIDCount == 0
+	switch {
+	case seed.Shard >= initialShardCount || isSlotTableRecorded(document, seed.Shard) && (isEmpty || !isSupported):
+		return nil, nil
+	case !isSupported:
+		return nil, fmt.Errorf("slots may have moved since the end of the log of node %d, and its release cannot disable them: run a newer release of leasekv on %s", seed.ID, seed.Machine)
+	}
+	return slot.NewEvenMap(initialShardCount).GetSlots(seed.Shard), nil
+}
+
+func hasSlotTable(ctx context.Context, client *adminclient.Client, node topology.Node) bool {
+	report, _ := client.GetSlotReport(ctx, node) // An error proves no slot table.
+	return len(report.Runs) > 0
+}
+
+// surveySlotTables reports whether any node has a slot table, even in a shard without a leader.
+func surveySlotTables(ctx context.Context, client *adminclient.Client, waitsForLoad bool) (bool, error) {
+	var isFound atomic.Bool
+	err := adminclient.ForEachNode(client.GetCluster().Nodes, func(node topology.Node) error {
+		return adminclient.RetryUntilSuccess(ctx, func() error {
+			status, err := client.GetStatus(ctx, node)
+			if err == nil && status.IsLoading() && waitsForLoad {
+				return replica.ErrLoading
+			}
+			if err == nil && hasSlotTable(ctx, client, node) {
+				isFound.Store(true)
+			}
+			return nil
+		})
+	})
+	return isFound.Load(), err
+}
+
+// findNewestDocument also returns the machines that may hold a newer one. A group that was recovered may have started without theirs.
 func findNewestDocument(ctx context.Context, client *adminclient.Client) (_ *configuration.Document, silentMachines []string, err error) {
 	if store, err := adminclient.NewDocumentStore(client); err == nil && store.ConfirmDocument(ctx) == nil {
-		return store.GetClient().GetDocument(), nil, nil
+		if client = store.GetClient(); client.GetDocument().Revision.Epoch == configuration.FirstEpoch {
+			return client.GetDocument(), nil, nil
+		}
 	}
 	return reconciler.SurveyMachines(ctx, client)
 }

@@ -52,6 +52,11 @@ func (id FeedID) AppendID(buffer []byte) []byte {
 // String returns the text form of id.
 func (id FeedID) String() string { return string(id.AppendID(nil)) }
 
+// IsBefore reports whether id precedes other in one feed, or in a history that the one of other has replaced.
+func (id FeedID) IsBefore(other FeedID) bool {
+	return id.History < other.History || id.History == other.History && id.Number < other.Number
+}
+
 // ParseFeedID parses the text form of an ID. As in Redis, the number may be omitted.
 func ParseFeedID(text string) (id FeedID, err error) {
 	history, number, hasNumber := strings.Cut(text, "-")
@@ -160,6 +165,17 @@ func (s *State) ReadFeed(cursor FeedID, visit func(id FeedID, encoded []byte) bo
 
 // GetFeedEnd returns the cursor after the last record.
 func (s *State) GetFeedEnd() FeedID { return s.feed.getID(s.feed.ring.end.recordCount) }
+
+// GetLastChangeID is GetFeedEnd without the last histories that hold only their OpFeedStart.
+func (s *State) GetLastChangeID() FeedID {
+	recordCount := s.feed.ring.end.recordCount
+	for index, start := range slices.Backward(s.feed.historyStarts) {
+		if index > 0 && recordCount == start.Number+1 {
+			recordCount--
+		}
+	}
+	return s.feed.getID(recordCount)
+}
 
 // FeedStatus describes a feed. It is zero while that is inactive.
 type FeedStatus struct {

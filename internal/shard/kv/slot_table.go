@@ -127,7 +127,7 @@ func (s *State) beginSlotEpoch(epoch raft.Epoch) {
 	s.sealSlotTable()
 }
 
-// DisableRestoredSlots gives a State that AddRecord has filled a slot table, in which slots await StepAssign.
+// DisableRestoredSlots gives a State that has no slot table one in which slots await StepAssign.
 // Each has the version of its claim in claims, or else 0.
 func (s *State) DisableRestoredSlots(slots slot.Set, claims []slot.Claim) {
 	s.slots = newSlotTable(0)

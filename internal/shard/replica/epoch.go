@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
@@ -82,7 +83,11 @@ func (r *Replica) describeEpochStart(epoch raft.Epoch, members raft.Membership, 
 
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
 // the work has begun; Status.IsLogObsolete is false when it has ended. dropped lists former members that the log may lack.
-func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion, dropped raft.Membership) error {
+// If the log has no slot table, the epoch starts with one in which disabledSlots, if there are any, await a reassignment.
+func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion, dropped raft.Membership, disabledSlots ...slot.Range) error {
+	if len(disabledSlots) > 0 {
+		minVersion = max(minVersion, raft.FeatureVersionMoves)
+	}
 	metadata, err := r.describeEpochStart(epoch, members, fenced, minVersion)
 	if err != nil {
 		return err
@@ -96,6 +101,10 @@ func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced [
 	metadata.Time = r.core.DescribeApplied().Time
 	r.core.RecordDroppedMembers(&metadata, dropped)
 	r.endSnapshot()
+	if len(disabledSlots) > 0 && !r.state.HasSlotTable() {
+		r.state.WithdrawKeys()
+		r.state.DisableRestoredSlots(disabledSlots, nil)
+	}
 	r.beginSnapshot(metadata, func() {
 		if err := r.installEpoch(metadata); err != nil {
 			r.options.Logger.Warn("the epoch was not started", "epoch", epoch, "error", err)

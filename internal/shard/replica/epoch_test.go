@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -73,4 +76,31 @@ func TestSeedRecordsDroppedMembers(t *testing.T) {
 	seed.startProcess()
 	seed.runUntil(time.Second, seed.IsLoaded)
 	require.Equal(t, expected, seed.ListFormerVoters())
+}
+
+func TestEpochStartsWithDisabledSlotsUnlessTheLogHasASlotTable(t *testing.T) {
+	requested, adopted := slot.Set{{Last: 99}}, slot.Set{{Last: 9}}
+	for _, expected := range []slot.Set{requested, adopted} {
+		n := startFeedLeader(t)
+		if slices.Equal(expected, adopted) {
+			require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepAdopt, ID: 1, Slots: adopted}))
+		}
+		require.NoError(t, n.requestFence(Leadership{}))
+		require.NoError(t, n.StartEpoch(1, raft.Membership{{ID: 1}}, nil, 0, nil, requested...))
+		for range 2 {
+			n.runUntil(3*raft.NewDefaultTiming().ElectionTimeout, func() bool {
+				require.False(t, n.IsLoaded() && n.ServesSlot(0))
+				return n.IsLeader()
+			})
+			n.runFor(time.Second)
+			require.True(t, n.IsLeader())
+			status := n.state.GetSlotStatus()
+			require.Equal(t, expected, status.ListSlots(kv.SlotDisabled))
+
+			n.Close()
+			require.NoError(t, n.options.Store.Close())
+			n.startProcess()
+			n.runUntil(time.Second, n.IsLoaded)
+		}
+	}
 }

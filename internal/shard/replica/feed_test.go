@@ -56,5 +56,6 @@ func TestNewEpochBeginsItsHistoryWithoutAWrite(t *testing.T) {
 	runShard(shard, 30*time.Second)
 	require.Equal(t, previous.Number+1, n.state.GetFeedEnd().Number)
 	require.Greater(t, n.state.GetFeedEnd().History, previous.History)
+	require.Equal(t, previous, n.state.GetLastChangeID())
 	require.EqualValues(t, 2, n.state.GetFeedStatus().RetainedCount)
 }
