@@ -10,7 +10,8 @@ import (
 )
 
 // feedOrder keeps each key's records in order across a move: it delivers a slots-in only after the slots-out with the same ID.
-// It needs no state in the checkpoint, because that slots-out is either behind a cursor, or is found by reading to the end.
+// A slots-reset names no source, so it follows the earlier records of all other shards.
+// That needs no state in the checkpoint, because those records are either behind a cursor, or are found by reading to the end.
 type feedOrder struct {
 	mutex sync.Mutex
 	// shards is indexed by number. It had every shard at listTime.
@@ -20,7 +21,7 @@ type feedOrder struct {
 
 type feedProgress struct {
 	completeTime time.Time
-	// moveID is that of the last delivered slots-out, or of a later slots-in. The IDs in a shard's feed increase.
+	// moveID is that of the last delivered slots-out, or of a later slots-in or slots-reset. The IDs in a shard's feed increase.
 	moveID int64
 }
 
@@ -30,21 +31,21 @@ func (o *feedOrder) runLocked(task func()) {
 	task()
 }
 
-// isReleased reports whether the slots-out of moveID, which was committed before receiveTime, has been delivered.
-func (o *feedOrder) isReleased(target int, moveID int64, receiveTime time.Time) bool {
+// isReleased reports whether the records that precede the arrival of slots, which was committed before receiveTime, have been delivered.
+func (o *feedOrder) isReleased(target int, moveID int64, isReset bool, receiveTime time.Time) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	areAllPast := o.listTime.After(receiveTime)
 	for shard, progress := range o.shards {
-		if shard != target && progress.moveID == moveID {
+		if !isReset && shard != target && progress.moveID == moveID {
 			return true
 		}
-		areAllPast = areAllPast && (shard == target || progress.moveID > moveID || progress.completeTime.After(receiveTime))
+		areAllPast = areAllPast && (shard == target || progress.moveID >= moveID || progress.completeTime.After(receiveTime))
 	}
 	return areAllPast
 }
 
-// sendInOrder passes batch to send, in several parts if it has a slots-in. It reports whether all were delivered.
+// sendInOrder passes batch to send, in several parts if it has a slots-in or slots-reset. It reports whether all were delivered.
 func (o *feedOrder) sendInOrder(ctx context.Context, batch FeedBatch, send func(FeedBatch) bool) bool {
 	var moveID int64
 	for index := 0; index < len(batch.Entries); index++ {
@@ -53,7 +54,8 @@ func (o *feedOrder) sendInOrder(ctx context.Context, batch FeedBatch, send func(
 			continue
 		}
 		record, err := batch.Entries[index].DecodeRecord()
-		if moveID = record.Amount; err != nil || record.Command != "slots-in" {
+		isReset := record.Command == "slots-reset"
+		if moveID = record.Amount; err != nil || record.Command != "slots-in" && !isReset {
 			continue
 		}
 		if index > 0 && !send(FeedBatch{Shard: batch.Shard, Entries: batch.Entries[:index:index], Cursor: batch.Entries[index-1].ID}) {
@@ -62,7 +64,7 @@ func (o *feedOrder) sendInOrder(ctx context.Context, batch FeedBatch, send func(
 		batch.Entries, index = batch.Entries[index:], 0
 		o.runLocked(func() { o.shards[batch.Shard].moveID = moveID })
 		receiveTime := time.Now()
-		if !clock.PollUntil(ctx, minFeedInterval, minFeedInterval, func() bool { return o.isReleased(batch.Shard, moveID, receiveTime) }) {
+		if !clock.PollUntil(ctx, minFeedInterval, minFeedInterval, func() bool { return o.isReleased(batch.Shard, moveID, isReset, receiveTime) }) {
 			return false
 		}
 	}
