@@ -163,10 +163,16 @@ func (s *issuer) unfreezeCard(ctx context.Context, m *message) (string, error) {
 	return s.changeFreeze(ctx, m, unfreezeScript, m.TargetID)
 }
 
+// changeFreeze repeats script after a lost or uncertain reply, which the client does not. Both scripts are idempotent.
 func (s *issuer) changeFreeze(ctx context.Context, m *message, script, freezeID string) (string, error) {
 	endedKey := m.getFreezeKey() + ":ended:" + freezeID
-	_, err := s.store.Execute(ctx, "EVAL", convertScript+script, "2", m.getFreezeKey(), endedKey, freezeID, fmt.Sprint((2 * maxMessageAge).Seconds()))
-	return "done", err
+	for {
+		_, err := s.store.Execute(ctx, "EVAL", convertScript+script, "2", m.getFreezeKey(), endedKey, freezeID, fmt.Sprint((2 * maxMessageAge).Seconds()))
+		reply, hasReply := errors.AsType[*client.ServerError](err)
+		if !errors.Is(err, client.ErrUnknownOutcome) || ctx.Err() != nil || hasReply && !strings.HasPrefix(reply.Message, "UNCERTAIN") {
+			return "done", err
+		}
+	}
 }
 
 // readStatement returns the posted and pending amounts, for the reconciliation at the end of a day. A payment
