@@ -252,7 +252,11 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 	if id.time = getCurrentTime(); copied.Origin != a.Source.Origin {
 		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: %w", copied.Origin, a.Source, errOtherIncarnation)
 	}
-	if err = a.writer.storeBase(ctx, id, copied, backup.FetchConfiguration(ctx, options), file); err == nil {
+	document, err := backup.FetchConfiguration(ctx, options)
+	if err != nil {
+		return err
+	}
+	if err = a.writer.storeBase(ctx, id, copied, document, file); err == nil {
 		a.configuration.recordBase(id)
 		a.Logger.Info("stored a base backup", "shard", id.shard)
 	}

@@ -12,10 +12,14 @@ import (
 )
 
 // addConfiguration takes the newest copy of the document that it finds, because a backup must not depend on the configuration group.
-func (m *Manifest) addConfiguration(ctx context.Context, options Options) {
-	store, err := adminclient.NewDocumentStore(options.Client)
+func (m *Manifest) addConfiguration(ctx context.Context, options Options) error {
+	client, err := waitForDocument(ctx, options.Client)
+	if err != nil || client.GetDocument() == nil {
+		return err
+	}
+	store, err := adminclient.NewDocumentStore(client)
 	if err != nil {
-		return
+		return err
 	}
 	if err := store.ConfirmDocument(ctx); err != nil {
 		options.Logger.Warn("the backup may lack the last changes of settings and users", "cause", err)
@@ -23,6 +27,26 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) {
 	document := store.GetClient().GetDocument().Clone()
 	document.Plans = nil
 	m.FormatVersion, m.Configuration = configurationFormatVersion, configuration.EncodeDocument(document)
+	return nil
+}
+
+// waitForDocument returns a client without a document only if the nodes confirm that the cluster has none.
+// client also lacks it if no node responded when the command started.
+func waitForDocument(ctx context.Context, client *adminclient.Client) (*adminclient.Client, error) {
+	if client.GetDocument() != nil {
+		return client, nil
+	}
+	timeout := leaderTimeoutCount*client.GetCluster().Timing.ElectionTimeout + applyTimeout
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("cannot read the settings and users within %v", timeout))
+	defer cancel()
+	var discovered *adminclient.Client
+	err := adminclient.RetryUntilSuccess(ctx, func() (err error) {
+		if discovered, err = client.DiscoverClient(ctx); err != nil || discovered.GetDocument() != nil || discovered.IsUnadopted(ctx) {
+			return err
+		}
+		return errors.New("no node has returned the configuration document, and no majority confirms that the cluster has none")
+	})
+	return discovered, err
 }
 
 // FindNewestDocument returns client with the newest document of the responding nodes.

@@ -50,7 +50,9 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 	defer marker.Close()
 	copier := clusterCopy{Options: options, directory: directory, manifest: manifest}
 	if err = copier.copyAllSlots(ctx); err == nil {
-		manifest.addConfiguration(ctx, options)
+		err = manifest.addConfiguration(ctx, options)
+	}
+	if err == nil {
 		err = publishManifest(marker, manifest)
 	}
 	if err != nil {

@@ -46,10 +46,10 @@ func FilterSlots(slots slot.Set, visit func(kv.Record) error) func(kv.Record) er
 }
 
 // FetchConfiguration returns the Manifest.Configuration of a backup.
-func FetchConfiguration(ctx context.Context, options Options) []byte {
+func FetchConfiguration(ctx context.Context, options Options) ([]byte, error) {
 	var manifest Manifest
-	manifest.addConfiguration(ctx, options)
-	return manifest.Configuration
+	err := manifest.addConfiguration(ctx, options)
+	return manifest.Configuration, err
 }
 
 // VisitShard copies shard into a temporary file at path, and then calls visit for each record of the slots that it serves.
