@@ -12,6 +12,7 @@
 | **`SET NX`, and read everything back** | Safe to resend to any version. A resent write finds its own key, so replies cannot be the count; the comparison is |
 
 `NX` alone would recreate a deleted key, such as a lifted freeze. So the state file stays after the import, and a repeat only compares.
+It also records [what may have been submitted](bugs/import-recreates-deleted-keys.md).
 
 ## Reading CSV
 

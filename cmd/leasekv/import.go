@@ -36,7 +36,8 @@ func newImportCommand() *cobra.Command {
 
 The whole source is checked before anything is written. An existing key is never changed. At the
 end every key is read back, and the exit status is 1 if one is missing or has another value.
-The same command resumes an interrupted import. After a complete one, it only compares.
+The same command resumes an interrupted import. After a complete one, it only compares. A missing
+key that a killed run may have written is reported, and only --create-uncertain creates it.
 
 A CSV file has a key and an integer on each row. With a header, it can also have the columns
 ttl_seconds or expires_at. Stop the writers of a Redis source first; use rediss:// for TLS.`,
@@ -73,6 +74,7 @@ ttl_seconds or expires_at. Stop the writers of a Redis source first; use rediss:
 	flags.AddFlagSet(&f.redisFlags)
 	flags.StringVar(&f.options.StateDirectory, "state-dir", ".", "`DIR` of the file that records the progress")
 	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "check the source and compare it with the cluster, but change nothing")
+	flags.BoolVar(&f.options.CreatesUncertain, "create-uncertain", false, "also create the missing keys that an earlier run may have written; this recreates those that were deleted since")
 	flags.Int64Var(&f.options.ExpectedCount, "expect-count", 0, "change nothing unless the source has `N` keys")
 	flags.DurationVar(&f.options.Timeout, "timeout", 5*time.Minute, "how long to wait for an unavailable shard")
 	flags.BoolVar(&f.report.allowsDifferences, "allow-different", false, "exit with status 0 even if existing keys have other values")
@@ -130,7 +132,13 @@ func (f *importFlags) runImport(command *cobra.Command, argument string) error {
 	}
 	defer options.Store.Close()
 	f.report.command, f.report.isDryRun = command, options.IsDryRun
-	options.ClusterID, options.BeginPhase, options.OnMismatch = fmt.Sprint(cluster.ID, " ", cluster.Incarnation), f.report.beginPhase, f.report.printMismatch
+	if cluster.Incarnation == 0 { // No node may have responded before the dial. Earlier versions named the state file by it.
+		if cluster, err = f.loadCluster(); err != nil {
+			return err
+		}
+	}
+	options.ClusterID, options.Incarnation = cluster.ID, cluster.Incarnation
+	options.BeginPhase, options.OnMismatch = f.report.beginPhase, f.report.printMismatch
 	result, err := migrate.RunImport(ctx, source, options)
 	if err != nil {
 		return err

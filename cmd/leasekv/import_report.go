@@ -43,6 +43,8 @@ func (r *importReport) printMismatch(record migrate.Record, outcome migrate.Outc
 	switch outcome {
 	case migrate.OutcomeDifferent:
 		problem = "has another value in the cluster, which was kept"
+	case migrate.OutcomeUncertain:
+		problem = "is uncertain: an earlier run may have written it"
 	case migrate.OutcomeUnsupported:
 		problem = "was skipped: " + record.Unsupported
 	}
@@ -55,7 +57,7 @@ func (r *importReport) printResult(result migrate.Result, elapsed time.Duration)
 		totalCount += count
 	}
 	if count := counts[migrate.OutcomeDifferent]; count > 0 && !r.allowsDifferences {
-		err = fmt.Errorf("%d keys have other values in the cluster than in the source, and were not overwritten; --allow-different accepts that", count)
+		err = fmt.Errorf("%d keys have other values or expiry times in the cluster than in the source, and were not overwritten; --allow-different accepts that", count)
 	}
 	if r.isDryRun {
 		r.printDryRun(result, totalCount)
@@ -63,9 +65,13 @@ func (r *importReport) printResult(result migrate.Result, elapsed time.Duration)
 	}
 	fmt.Fprintf(r.command.OutOrStdout(), "created %d keys, and compared %d in %v: %d equal, %d different, %d missing, %d expired, %d unsupported\nthe state file is %s\n",
 		result.CreatedCount, totalCount, elapsed, counts[migrate.OutcomeEqual], counts[migrate.OutcomeDifferent], counts[migrate.OutcomeMissing],
-		counts[migrate.OutcomeExpired], counts[migrate.OutcomeUnsupported], result.StatePath)
-	if count := counts[migrate.OutcomeMissing]; count > 0 {
-		err = errors.Join(err, fmt.Errorf("%d keys were deleted from the cluster or added to the source since the import began; to create them, delete %s and repeat the command", count, result.StatePath))
+		counts[migrate.OutcomeExpired], counts[migrate.OutcomeUnsupported], result.StatePaths[0])
+	if result.UncertainCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d missing keys were either never written, or written by an earlier run and deleted since; that run was interrupted, or the source has restarted. "+
+			"If none of them was deleted, repeat the command with --create-uncertain; --list-all lists them", result.UncertainCount))
+	}
+	if count := counts[migrate.OutcomeMissing] - result.UncertainCount; count > 0 {
+		err = errors.Join(err, fmt.Errorf("%d keys were deleted from the cluster or added to the source since the import began; to create them, delete %s and repeat the command", count, result.FormatStatePaths()))
 	}
 	return err
 }
@@ -75,6 +81,6 @@ func (r *importReport) printDryRun(result migrate.Result, totalCount int64) {
 	fmt.Fprintf(output, "dry run: nothing was changed; of %d keys, %d are new, %d equal, %d different, %d expired, %d unsupported\n", totalCount,
 		counts[migrate.OutcomeMissing], counts[migrate.OutcomeEqual], counts[migrate.OutcomeDifferent], counts[migrate.OutcomeExpired], counts[migrate.OutcomeUnsupported])
 	if result.IsResumed {
-		fmt.Fprintf(output, "an import would skip the keys that an earlier run has written, unless you delete %s\n", result.StatePath)
+		fmt.Fprintf(output, "an import would skip the keys that an earlier run has written, unless you delete %s\n", result.FormatStatePaths())
 	}
 }

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-// A batch ends once it has reached either limit. That bounds the memory, and the records that a resumption repeats.
+// A batch ends once it has reached either limit. That bounds the memory, and the records that a kill leaves uncertain.
 const (
 	batchRecordCount = 16 << 10
 	batchSize        = 2 << 20
@@ -23,67 +24,112 @@ const (
 	minConcurrentBatchCount, maxConcurrentBatchCount = 6, 32
 )
 
+// drainTimeout limits the wait for the submitted batches after an interruption.
+const drainTimeout = 5 * time.Second
+
 type batch struct {
 	records []Record
-	next    Position
+	// next and end are those of the last call of the Visitor.
+	next, end Position
+	// countAtNext and countAtEnd are the numbers of records from the start of the range to next, and to the end of records.
+	countAtNext, countAtEnd int64
 	// outcomes is parallel to records after a comparison.
 	outcomes  []Outcome
 	processed chan struct{}
 }
 
-// forEachBatch runs process for several batches of r.source at once, and then finish for each of them in order.
-func (r *importRun) forEachBatch(ctx context.Context, start Position, process func(context.Context, *batch) error, finish func(*batch) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+// batchSteps are the functions for each batch. process runs for several at once, and the others in order.
+type batchSteps struct {
+	// prepare may be nil.
+	prepare func(*batch) error
+	process func(context.Context, *batch) error
+	finish  func(*batch) error
+}
+
+var errRangeEnd = errors.New("the range of records has ended")
+
+// forEachBatch runs steps for the records of r.source in selected. If ctx ends or the source fails, it still finishes the prepared batches.
+func (r *importRun) forEachBatch(ctx context.Context, selected recordRange, steps batchSteps) error {
+	drainContext, cancelDrain := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancelDrain(nil)
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, func() { cancelDrain(context.Cause(ctx)) }) })()
+	group, groupContext := errgroup.WithContext(drainContext)
+	readContext, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	defer context.AfterFunc(groupContext, cancelRead)()
 	// The goroutine of finish holds one more.
 	batches := make(chan *batch, min(max(r.Store.CountShards()/2, minConcurrentBatchCount), maxConcurrentBatchCount)-1)
-	group.Go(func() error {
-		defer close(batches)
-		current, size := batch{next: start}, 0
-		sendBatch := func() error {
-			full := &batch{records: current.records, next: current.next, processed: make(chan struct{})}
-			select {
-			case batches <- full:
-				group.Go(func() (err error) {
-					if err = process(ctx, full); err == nil {
-						close(full.processed)
-					}
-					return err
-				})
-				current.records, size = make([]Record, 0, len(current.records)), 0
-				return nil
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-		err := r.source.ReadRecords(ctx, start, func(records []Record, next Position) error {
-			current.records, current.next = append(current.records, records...), next
-			for _, record := range records {
-				size += len(record.Key) + len(record.Value)
-			}
-			if len(current.records) < batchRecordCount && size < batchSize {
-				return nil
-			}
-			return sendBatch()
-		})
-		if err != nil {
-			return err
-		}
-		return sendBatch()
-	})
 	group.Go(func() error {
 		for current := range batches {
 			select {
 			case <-current.processed:
-			case <-ctx.Done():
-				return context.Cause(ctx)
+			case <-groupContext.Done():
+				return context.Cause(groupContext)
 			}
-			if err := finish(current); err != nil {
+			if err := steps.finish(current); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return group.Wait()
+	readErr := r.readBatches(readContext, selected, func(full *batch) error {
+		select {
+		case batches <- full:
+		case <-readContext.Done():
+			return context.Cause(readContext)
+		}
+		var prepareErr error
+		if steps.prepare != nil {
+			prepareErr = steps.prepare(full)
+		}
+		group.Go(func() error {
+			if prepareErr != nil {
+				return prepareErr
+			}
+			err := steps.process(groupContext, full)
+			if err == nil {
+				close(full.processed)
+			}
+			return err
+		})
+		return prepareErr
+	})
+	close(batches)
+	return cmp.Or(group.Wait(), readErr)
+}
+
+// readBatches passes the records of selected to sendBatch. The last batch can be empty.
+func (r *importRun) readBatches(ctx context.Context, selected recordRange, sendBatch func(*batch) error) error {
+	current, size := batch{next: selected.Start, end: selected.Start}, 0
+	flushBatch := func() error {
+		full := current
+		full.processed = make(chan struct{})
+		current.records, size = make([]Record, 0, len(current.records)), 0
+		return sendBatch(&full)
+	}
+	if selected.Start == endPosition {
+		return nil
+	}
+	err := r.source.ReadRecords(ctx, selected.Start, func(records []Record, next, end Position) error {
+		current.records, current.next, current.end = append(current.records, records...), next, end
+		if current.countAtEnd += int64(len(records)); next == end {
+			current.countAtNext = current.countAtEnd
+		}
+		for _, record := range records {
+			size += len(record.Key) + len(record.Value)
+		}
+		switch {
+		case current.countAtNext >= selected.RecordCount:
+			return errRangeEnd
+		case len(current.records) < batchRecordCount && size < batchSize:
+			return nil
+		}
+		return flushBatch()
+	})
+	if err != nil && !errors.Is(err, errRangeEnd) {
+		return err
+	}
+	return flushBatch()
 }
 
 // executor runs one idempotent command for each record of a batch.

@@ -2,12 +2,17 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // Outcome is the result of comparing a record with the cluster.
@@ -20,18 +25,23 @@ const (
 	OutcomeDifferent
 	OutcomeMissing
 	OutcomeUnsupported
+	// OutcomeUncertain follows OutcomeMissing for a key that an earlier run may or may not have written.
+	OutcomeUncertain
 	outcomeCount
 )
 
-// Options configures RunImport. Only ExpectedCount and IsDryRun are optional.
+// Options configures RunImport. Only Incarnation, ExpectedCount, IsDryRun and CreatesUncertain are optional.
 type Options struct {
 	Store          *client.Client
 	ClusterID      string
+	Incarnation    raft.HistoryID
 	StateDirectory string
 	// ExpectedCount, unless 0, is the number of records that the source must have.
 	ExpectedCount int64
 	// IsDryRun checks and compares, but writes no key and no state file.
 	IsDryRun bool
+	// CreatesUncertain submits the records again that an earlier run may or may not have written.
+	CreatesUncertain bool
 	// Timeout limits the retries of one batch.
 	Timeout time.Duration
 	// BeginPhase returns the function that receives the progress of a phase. totalCount is 0 if it is unknown.
@@ -43,38 +53,53 @@ type Options struct {
 type Result struct {
 	// Counts is indexed by Outcome.
 	Counts [outcomeCount]int64
+	// UncertainCount is the number of missing keys with OutcomeUncertain, which Counts omits.
+	UncertainCount int64
 	// CreatedCount is a lower bound of the keys that this run created, because a resent write finds its own key.
 	CreatedCount int64
-	StatePath    string
+	// StatePaths begins with the file that this run writes. The others are those of earlier runs of the same import.
+	StatePaths []string
 	// IsResumed is true if an earlier run has written some or all records.
 	IsResumed bool
 }
 
-// RunImport checks source, creates the keys that no earlier run has written, and then reads all of them back.
-func RunImport(ctx context.Context, source Source, options Options) (result Result, err error) {
+// FormatStatePaths names the files whose deletion starts a new import.
+func (r *Result) FormatStatePaths() string { return strings.Join(r.StatePaths, " and ") }
+
+// RunImport checks source, creates the keys that no earlier run has submitted, and then reads all of them back.
+func RunImport(ctx context.Context, source Source, options Options) (Result, error) {
 	inventory, err := source.CheckRecords(ctx, options.BeginPhase("checked", 0))
 	if expected := options.ExpectedCount; err == nil && expected != 0 && expected != inventory.RecordCount {
 		err = fmt.Errorf("the source has %d keys, but --expect-count is %d", inventory.RecordCount, expected)
 	}
-	state := importState{StartTime: time.Now()}
-	if result.StatePath = getStatePath(options.StateDirectory, options.ClusterID, inventory.Identity); err == nil {
-		err = LoadState(result.StatePath, &state)
+	run := importRun{Options: options, source: source, result: Result{StatePaths: []string{options.getStatePath(0, inventory.Identity)}}}
+	if err == nil && !options.IsDryRun {
+		var lock *os.File
+		if lock, err = lockState(run.result.StatePaths[0]); err == nil {
+			defer lock.Close()
+		}
 	}
-	if result.IsResumed = state.Next != (Position{}); err == nil && !options.IsDryRun {
-		if err = SaveState(result.StatePath, state); err != nil {
+	if err == nil {
+		err = run.loadImportState(inventory)
+	}
+	if err == nil && !options.IsDryRun {
+		if err = SaveState(run.result.StatePaths[0], run.state); err != nil {
 			err = fmt.Errorf("--state-dir must be a writable directory: %w", err)
 		}
 	}
 	if err != nil {
-		return result, fmt.Errorf("%w\nnothing was changed", err)
+		return run.result, fmt.Errorf("%w\nnothing was changed", err)
 	}
-	run := importRun{Options: options, source: source, state: state, result: result}
+	run.result.IsResumed = run.state.Next != Position{} || len(run.state.UncertainRanges) > 0
 	if options.IsDryRun {
 		err = run.compareKeys(ctx, inventory.RecordCount)
 		return run.result, err
 	}
 	if err = run.createKeys(ctx, inventory.RecordCount); err == nil {
 		err = run.compareKeys(ctx, inventory.RecordCount)
+	}
+	if err == nil {
+		err = run.reportUncertainKeys(ctx)
 	}
 	if err != nil {
 		err = fmt.Errorf("%w\nthe import is incomplete; the same command resumes it", err)
@@ -84,9 +109,10 @@ func RunImport(ctx context.Context, source Source, options Options) (result Resu
 
 type importRun struct {
 	Options
-	source Source
-	state  importState
-	result Result
+	source     Source
+	stateMutex sync.Mutex
+	state      *importState
+	result     Result
 }
 
 // computeTTL returns the milliseconds that remain for record, rounded up, or 0 if it never expires.
@@ -103,12 +129,12 @@ func (r *importRun) computeTTL(record *Record) (milliseconds int64, isExpired bo
 
 var (
 	wordSet, wordNX, wordPX, wordLimit = []byte("SET"), []byte("NX"), []byte("PX"), []byte("LIMIT")
-	wordGet, wordBalance               = []byte("GET"), []byte("BALANCE")
+	wordGet, wordBalance, wordPTTL     = []byte("GET"), []byte("BALANCE"), []byte("PTTL")
 )
 
 func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 	name := "wrote"
-	if r.state.Next != (Position{}) {
+	if r.result.IsResumed {
 		name, totalCount = "resumed, and wrote", 0
 	}
 	addProgress := r.BeginPhase(name, totalCount)
@@ -138,44 +164,40 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 		},
 	}
 	writeBatch := func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) }
-	return r.forEachBatch(ctx, r.state.Next, writeBatch, func(current *batch) error {
+	finishBatch := func(current *batch) error {
 		addProgress(len(current.records))
-		r.state.Next, r.result.CreatedCount = current.next, createdCount.Load()
-		return SaveState(r.result.StatePath, r.state)
+		r.result.CreatedCount = createdCount.Load()
+		return nil
+	}
+	for r.CreatesUncertain && len(r.state.UncertainRanges) > 0 {
+		if err := r.forEachBatch(ctx, r.state.UncertainRanges[0], batchSteps{process: writeBatch, finish: finishBatch}); err != nil {
+			return err
+		}
+		if err := r.updateState(func(state *importState) { state.UncertainRanges = state.UncertainRanges[1:] }); err != nil {
+			return err
+		}
+	}
+	var submittedCount, acknowledgedCount int64
+	return r.forEachBatch(ctx, recordRange{Start: r.state.Next, RecordCount: allRecords.RecordCount}, batchSteps{
+		prepare: func(current *batch) error {
+			return r.updateState(func(state *importState) {
+				submittedCount = current.countAtEnd
+				state.Submitted, state.PendingCount = new(current.end), submittedCount-acknowledgedCount
+			})
+		},
+		process: writeBatch,
+		finish: func(current *batch) error {
+			return errors.Join(finishBatch(current), r.updateState(func(state *importState) {
+				acknowledgedCount = current.countAtNext
+				state.Next, state.PendingCount = current.next, submittedCount-acknowledgedCount
+			}))
+		},
 	})
 }
 
 func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 	addProgress := r.BeginPhase("compared", totalCount)
-	compareBatch := func(ctx context.Context, current *batch) error {
-		current.outcomes = make([]Outcome, len(current.records))
-		storesLimits := true
-		reader := executor{
-			store: r.Store, timeout: r.Timeout,
-			appendArguments: func(arguments [][]byte, record *Record) [][]byte {
-				if record.Unsupported != "" {
-					return arguments
-				}
-				if record.IsHash {
-					return append(arguments, []byte("HGETALL"), []byte(record.Key))
-				}
-				if record.hasOwnLimit() || record.Limit != "" && storesLimits {
-					return append(arguments, wordBalance, []byte(record.Key))
-				}
-				return append(arguments, wordGet, []byte(record.Key))
-			},
-			handleReply: func(index int, reply client.Reply) {
-				current.outcomes[index] = r.compareValue(&current.records[index], reply)
-			},
-		}
-		err := reader.executeAll(ctx, current.records)
-		// During an upgrade, a shard that lacks BALANCE has no limit that differs from its value.
-		if storesLimits = !hasErrorPrefix(err, "ERR unknown command", "ERR unsupported feature version"); !storesLimits {
-			err = reader.executeAll(ctx, current.records)
-		}
-		return err
-	}
-	return r.forEachBatch(ctx, Position{}, compareBatch, func(current *batch) error {
+	return r.forEachBatch(ctx, allRecords, batchSteps{process: r.compareBatch, finish: func(current *batch) error {
 		for index, outcome := range current.outcomes {
 			if current.records[index].Unsupported != "" {
 				outcome = OutcomeUnsupported
@@ -186,7 +208,96 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 		}
 		addProgress(len(current.records))
 		return nil
-	})
+	}})
+}
+
+// reportUncertainKeys follows a complete comparison. It keeps only the uncertain ranges that have a missing key.
+func (r *importRun) reportUncertainKeys(ctx context.Context) error {
+	var remainingRanges []recordRange
+	for _, uncertain := range r.state.UncertainRanges {
+		if r.result.Counts[OutcomeMissing] == 0 {
+			break
+		}
+		previousCount := r.result.UncertainCount
+		err := r.forEachBatch(ctx, uncertain, batchSteps{process: r.compareBatch, finish: func(current *batch) error {
+			for index, outcome := range current.outcomes {
+				if outcome == OutcomeMissing {
+					r.result.UncertainCount++
+					r.OnMismatch(current.records[index], OutcomeUncertain)
+				}
+			}
+			return nil
+		}})
+		if err != nil {
+			return err
+		}
+		if r.result.UncertainCount > previousCount {
+			remainingRanges = append(remainingRanges, uncertain)
+		}
+	}
+	return r.updateState(func(state *importState) { state.UncertainRanges, state.PersistentCount = remainingRanges, 0 })
+}
+
+func (r *importRun) compareBatch(ctx context.Context, current *batch) error {
+	current.outcomes = make([]Outcome, len(current.records))
+	storesLimits := true
+	reader := executor{
+		store: r.Store, timeout: r.Timeout,
+		appendArguments: func(arguments [][]byte, record *Record) [][]byte {
+			if record.Unsupported != "" {
+				return arguments
+			}
+			if record.IsHash {
+				return append(arguments, []byte("HGETALL"), []byte(record.Key))
+			}
+			if record.hasOwnLimit() || record.Limit != "" && storesLimits {
+				return append(arguments, wordBalance, []byte(record.Key))
+			}
+			return append(arguments, wordGet, []byte(record.Key))
+		},
+		handleReply: func(index int, reply client.Reply) {
+			current.outcomes[index] = r.compareValue(&current.records[index], reply)
+		},
+	}
+	err := reader.executeAll(ctx, current.records)
+	// During an upgrade, a shard that lacks BALANCE has no limit that differs from its value.
+	if storesLimits = !hasErrorPrefix(err, "ERR unknown command", "ERR unsupported feature version"); !storesLimits {
+		err = reader.executeAll(ctx, current.records)
+	}
+	if err != nil {
+		return err
+	}
+	reader.appendArguments = func(arguments [][]byte, record *Record) [][]byte {
+		if record.Unsupported != "" {
+			return arguments
+		}
+		return append(arguments, wordPTTL, []byte(record.Key))
+	}
+	reader.handleReply = func(index int, reply client.Reply) {
+		if current.outcomes[index] == OutcomeEqual {
+			current.outcomes[index] = r.compareExpiry(&current.records[index], reply.Integer)
+		}
+	}
+	return reader.executeAll(ctx, current.records)
+}
+
+// earlyExpiryTolerance covers a leader with fast clocks, and the latency of reading a TTL from a server.
+const earlyExpiryTolerance = time.Minute
+
+// compareExpiry takes the reply to PTTL. A later expiry is equal, because the log's clock stops while a shard has no leader.
+// So is an earlier one for Record.TTL, which an import with another start time may have written.
+func (r *importRun) compareExpiry(record *Record, storedMilliseconds int64) Outcome {
+	const persistentKeyTTL, missingKeyTTL = -1, -2
+	switch expectedMilliseconds, isExpired := r.computeTTL(record); {
+	case isExpired:
+		return OutcomeExpired
+	case storedMilliseconds == missingKeyTTL:
+		return OutcomeMissing
+	case (storedMilliseconds == persistentKeyTTL) != (expectedMilliseconds == 0),
+		record.TTL == 0 && storedMilliseconds < expectedMilliseconds-earlyExpiryTolerance.Milliseconds():
+		return OutcomeDifferent
+	}
+	return OutcomeEqual
 }
 
 func (r *importRun) compareValue(record *Record, stored client.Reply) Outcome {

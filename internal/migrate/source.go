@@ -50,8 +50,9 @@ type Position struct {
 	Offset    uint64 `json:"offset"`
 }
 
-// Visitor receives consecutive records, and a position that precedes all later ones. It must not retain the slice.
-type Visitor func(records []Record, next Position) error
+// Visitor receives consecutive records. next precedes all later records, and end follows these ones; the two differ
+// if the source has no position between them. It must not retain the slice.
+type Visitor func(records []Record, next, end Position) error
 
 // Source is a sequence of records that can be read several times.
 type Source interface {
@@ -65,4 +66,10 @@ type Inventory struct {
 	RecordCount int64
 	// Identity is equal for two sources only if their positions have the same meaning.
 	Identity string
+	// LegacyIdentities are those that earlier versions gave the source.
+	LegacyIdentities []string
+	// Location, unless empty, names a source whose Identity changes when it restarts.
+	Location string
+	// PersistentCount is the number of keys without a TTL in a source that can lose keys and keep its Location.
+	PersistentCount int64
 }

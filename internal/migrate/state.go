@@ -1,29 +1,180 @@
 package migrate
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// importState is the content of a state file. It outlasts the import, so that a repeat recreates no deleted key.
-type importState struct {
-	StartTime time.Time `json:"start_time"`
-	// Next follows the records whose writes are acknowledged.
-	Next Position `json:"next"`
+// endPosition follows every record of every source.
+var endPosition = Position{Partition: math.MaxInt32, Offset: math.MaxInt32 << 31}
+
+// recordRange is RecordCount records from Start, and the further ones before the next position.
+type recordRange struct {
+	Start       Position `json:"start"`
+	RecordCount int64    `json:"record_count"`
 }
 
-// getStatePath gives each pair of a source and a cluster its own file.
-func getStatePath(directory, clusterID, sourceIdentity string) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", clusterID, sourceIdentity))
-	return filepath.Join(directory, fmt.Sprintf("leasekv-import-%x.json", digest[:8]))
+var allRecords = recordRange{RecordCount: math.MaxInt64}
+
+// importState is the content of a state file. A record is entered before it is submitted, and no later run submits it
+// again, because a missing key may have been written and deleted. The file therefore outlasts the import.
+type importState struct {
+	StartTime time.Time `json:"start_time"`
+	// Next follows the records whose writes are acknowledged, or are listed in UncertainRanges.
+	Next Position `json:"next"`
+	// Submitted follows the records that may have been submitted. It is nil in the files of release 0.4.0.
+	Submitted *Position `json:"submitted"`
+	// PendingCount is the number of records from Next to Submitted.
+	PendingCount int64 `json:"pending_count,omitzero"`
+	// UncertainRanges are the records that an earlier run may or may not have written.
+	UncertainRanges []recordRange `json:"uncertain_ranges,omitzero"`
+	// Locations holds a digest of the cluster's ID and each Inventory.Location.
+	Locations []string `json:"locations,omitzero"`
+	// PersistentCount is the highest Inventory.PersistentCount since the last complete comparison.
+	PersistentCount int64 `json:"persistent_count,omitzero"`
+}
+
+// skipPendingRecords moves the records that an interrupted run may have submitted to UncertainRanges.
+func (s *importState) skipPendingRecords() {
+	if s.Submitted == nil {
+		s.Submitted, s.PendingCount = new(endPosition), allRecords.RecordCount
+	}
+	if s.PendingCount > 0 {
+		s.UncertainRanges = append(s.UncertainRanges, recordRange{Start: s.Next, RecordCount: s.PendingCount})
+	}
+	s.Next, s.PendingCount = *s.Submitted, 0
+}
+
+// discardPositions makes every record uncertain.
+func (s *importState) discardPositions() {
+	s.Next, s.Submitted, s.PendingCount, s.UncertainRanges = endPosition, new(endPosition), 0, []recordRange{allRecords}
+}
+
+const stateFilePrefix, stateFileSuffix = "leasekv-import-", ".json"
+
+func computeDigest(clusterName, sourceName string) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", clusterName, sourceName))
+	return hex.EncodeToString(digest[:8])
+}
+
+// getStatePath must not change, because a state file is found by its name.
+func (o *Options) getStatePath(incarnation raft.HistoryID, sourceIdentity string) string {
+	return filepath.Join(o.StateDirectory, stateFilePrefix+computeDigest(fmt.Sprint(o.ClusterID, " ", incarnation), sourceIdentity)+stateFileSuffix)
+}
+
+// lockState excludes a concurrent run of the same import, which would submit the same records.
+func lockState(statePath string) (*os.File, error) {
+	lock, err := os.OpenFile(strings.TrimSuffix(statePath, stateFileSuffix)+".lock", os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("--state-dir must be a writable directory: %w", err)
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another run of this import may be using: %w", lock.Name(), err), lock.Close())
+	}
+	return lock, nil
+}
+
+// loadImportState sets r.state, and appends the files that earlier runs have written under other names to r.result.StatePaths.
+func (r *importRun) loadImportState(inventory Inventory) error {
+	// Earlier versions included the incarnation in the name, which adopt and restore change.
+	var paths []string
+	for _, identity := range append([]string{inventory.Identity}, inventory.LegacyIdentities...) {
+		paths = append(paths, r.getStatePath(0, identity), r.getStatePath(r.Incarnation, identity))
+	}
+	for _, path := range paths {
+		var state *importState
+		if err := LoadState(path, &state); err != nil {
+			return err
+		}
+		if state != nil && !slices.Contains(r.result.StatePaths, path) {
+			r.result.StatePaths = append(r.result.StatePaths, path)
+		}
+		r.state = cmp.Or(r.state, state)
+	}
+	hasOwnState, expectedCount := r.state != nil, int64(0)
+	if hasOwnState {
+		expectedCount = r.state.PersistentCount
+	}
+	location := computeDigest(r.ClusterID, inventory.Location)
+	if inventory.Location != "" {
+		earlierCount, err := r.loadLocationStates(location)
+		if err != nil {
+			return err
+		}
+		if !hasOwnState {
+			expectedCount = earlierCount
+		}
+	}
+	if inventory.PersistentCount < expectedCount {
+		return fmt.Errorf("the source has %d keys without a TTL, but had %d in an incomplete run of this import; restore its keys, or delete %s to start a new import",
+			inventory.PersistentCount, expectedCount, r.result.FormatStatePaths())
+	}
+	r.state = cmp.Or(r.state, &importState{StartTime: time.Now(), Submitted: new(Position{})})
+	if inventory.Location != "" && !slices.Contains(r.state.Locations, location) {
+		r.state.Locations = append(r.state.Locations, location)
+	}
+	r.state.PersistentCount = inventory.PersistentCount
+	r.state.skipPendingRecords()
+	return nil
+}
+
+// loadLocationStates finds the runs that have read other processes at location, whose positions have no meaning in the present ones.
+// It returns their highest PersistentCount.
+func (r *importRun) loadLocationStates(location string) (persistentCount int64, err error) {
+	entries, err := os.ReadDir(r.StateDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("--state-dir must be a readable directory: %w", err)
+	}
+	for _, entry := range entries {
+		path := filepath.Join(r.StateDirectory, entry.Name())
+		if !strings.HasPrefix(entry.Name(), stateFilePrefix) || !strings.HasSuffix(path, stateFileSuffix) || slices.Contains(r.result.StatePaths, path) {
+			continue
+		}
+		var state importState
+		if err := LoadState(path, &state); err != nil {
+			return 0, err
+		}
+		if !slices.Contains(state.Locations, location) {
+			continue
+		}
+		r.result.StatePaths, persistentCount = append(r.result.StatePaths, path), max(persistentCount, state.PersistentCount)
+		hasSubmitted := state.Submitted == nil || *state.Submitted != Position{}
+		if state.discardPositions(); hasSubmitted {
+			r.state = cmp.Or(r.state, &state)
+		}
+		// A failover can return to those processes, after this run has written more.
+		if !r.IsDryRun {
+			if err := SaveState(path, state); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return persistentCount, nil
+}
+
+// updateState applies edit to r.state, and saves it. It may be called concurrently.
+func (r *importRun) updateState(edit func(state *importState)) error {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	edit(r.state)
+	return SaveState(r.result.StatePaths[0], r.state)
 }
 
 // LoadState decodes the state file at path into state, which it leaves unchanged if there is no file.

@@ -59,7 +59,7 @@ func TestResumedAndRepeatedImportsKeepLaterChanges(t *testing.T) {
 	f.executeCommand("DEBIT", "card:0", "30", "swipe")
 	f.executeCommand("DEL", "card:1")
 
-	f.requireImportFailure(fmt.Sprintf("%d equal, 1 different, 1 missing", largeKeyCount-2), path)
+	f.requireImportFailure(fmt.Sprintf("%d equal, 1 different, 1 missing", largeKeyCount-2), path, "--create-uncertain")
 	f.requireImportFailure(`line 2: the key is missing`, path, "--allow-different")
 	require.Equal(t, largeKeyCount-1, f.countKeys())
 

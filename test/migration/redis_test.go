@@ -105,7 +105,7 @@ func TestKilledImportFromClusterResumes(t *testing.T) {
 	require.NoError(t, err)
 
 	f.startImport(address).Kill()
-	f.requireImport("0 different, 0 missing", address)
+	f.requireImport("0 different, 0 missing", address, "--create-uncertain")
 	require.Equal(t, largeKeyCount, f.countKeys())
 
 	require.NoError(t, source.Decr(ctx, "card:7").Err())

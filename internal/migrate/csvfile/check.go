@@ -45,8 +45,29 @@ func (f *File) checkRecords(ctx context.Context, addProgress func(int), hashCoun
 	}
 	digest := sha256.New()
 	_, err = io.Copy(digest, f.newByteReader())
-	inventory.Identity = fmt.Sprintf("%x %#v", digest.Sum(nil), f.options)
+	inventory.Identity, inventory.LegacyIdentities = f.options.formatIdentity(digest.Sum(nil), ""), f.options.listLegacyIdentities(digest.Sum(nil))
 	return inventory, err
+}
+
+// formatIdentity returns the text of release 0.4.0 if suffix is empty. It must not change, because it names the state file.
+func (o Options) formatIdentity(digest []byte, suffix string) string {
+	return fmt.Sprintf("%x csvfile.Options{Encoding:%q, Delimiter:%q, KeyColumn:%q, ValueColumn:%q, LimitColumn:%q, ReleasesHolds:%t, KeyPrefix:%q, KeySuffix:%q, "+
+		"DecimalMark:%q, DecimalCount:%d, HasVerbatimKeys:%t, HasVerbatimValues:%t%s}", digest, o.Encoding, o.Delimiter, o.KeyColumn, o.ValueColumn, o.LimitColumn,
+		o.ReleasesHolds, o.KeyPrefix, o.KeySuffix, o.DecimalMark, o.DecimalCount, o.HasVerbatimKeys, o.HasVerbatimValues, suffix)
+}
+
+// listLegacyIdentities also omits the options that a file can need only since release 0.4.0. Development builds of 0.5.0 added a suffix.
+func (o Options) listLegacyIdentities(digest []byte) (identities []string) {
+	for _, delimiter := range []string{o.Delimiter, ""} {
+		for _, hasVerbatimKeys := range []bool{o.HasVerbatimKeys, false} {
+			legacy := o
+			legacy.Delimiter, legacy.HasVerbatimKeys = delimiter, hasVerbatimKeys
+			for _, suffix := range []string{"", ", HasMultilineFields:false", ", HasMultilineFields:true"} {
+				identities = append(identities, legacy.formatIdentity(digest, suffix))
+			}
+		}
+	}
+	return identities
 }
 
 // hashWindow collects the hashes of the keys from first to last. When hashes is full, it lowers last.

@@ -10,6 +10,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"regexp"
@@ -58,11 +59,14 @@ type File struct {
 	// acceptsOverflow accepts a spent amount beyond 64 bits, which decrements can cause but SET refuses.
 	acceptsOverflow bool
 	layout          layout
+	// blockHashes holds the hash of the first read at each offset. All passes read the same blocks.
+	blockHashes map[int64]uint64
+	hashSeed    maphash.Seed
 }
 
 // Open determines the delimiter and the columns of the file at path.
 func Open(path string, options Options) (f *File, err error) {
-	f = &File{options: options}
+	f = &File{options: options, blockHashes: map[int64]uint64{}, hashSeed: maphash.MakeSeed()}
 	if err := options.checkAmountFormat(); err != nil {
 		return nil, err
 	}
@@ -126,7 +130,12 @@ type unchangedFile struct{ *File }
 func (f unchangedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, readErr := f.file.ReadAt(buffer, offset)
 	info, err := f.file.Stat()
-	if err == nil && (info.Size() != f.info.Size() || !info.ModTime().Equal(f.info.ModTime())) {
+	// A writer can preserve the size and the modification time.
+	hash := maphash.Bytes(f.hashSeed, buffer[:size])
+	if _, isKnown := f.blockHashes[offset]; !isKnown {
+		f.blockHashes[offset] = hash
+	}
+	if err == nil && (info.Size() != f.info.Size() || !info.ModTime().Equal(f.info.ModTime()) || readErr == nil && hash != f.blockHashes[offset]) {
 		err = errors.New("the file was modified during the import")
 	}
 	if err != nil {
@@ -200,6 +209,7 @@ func (f *File) ReadRecords(ctx context.Context, start migrate.Position, visit mi
 	records := make([]migrate.Record, 1)
 	return f.forEachRecord(ctx, int(start.Offset), nil, func(record migrate.Record) error {
 		records[0] = record
-		return visit(records, migrate.Position{Offset: uint64(record.Line)})
+		next := migrate.Position{Offset: uint64(record.Line)}
+		return visit(records, next, next)
 	})
 }

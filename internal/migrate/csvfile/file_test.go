@@ -34,7 +34,7 @@ func parseContent(t *testing.T, content string, options Options) (fields []strin
 	if _, err := file.checkRecords(t.Context(), func(int) {}, testHashCount); err != nil {
 		return nil, err
 	}
-	err = file.ReadRecords(t.Context(), migrate.Position{}, func(records []migrate.Record, _ migrate.Position) error {
+	err = file.ReadRecords(t.Context(), migrate.Position{}, func(records []migrate.Record, _, _ migrate.Position) error {
 		fields = append(fields, records[0].Key, records[0].Value)
 		return nil
 	})
@@ -201,6 +201,17 @@ func TestFileThatChangesAfterItsCheckIsNotRead(t *testing.T) {
 	defer file.Close()
 	require.NoError(t, os.WriteFile(path, []byte("a,20\n"), 0o600))
 	require.ErrorContains(t, file.ReadRecords(t.Context(), migrate.Position{}, nil), "modified")
+}
+
+func TestModificationWithTheSameSizeAndTimeIsDetected(t *testing.T) {
+	path := writeFile(t, "a,10\n")
+	file, err := Open(path, Options{})
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, os.WriteFile(path, []byte("a,20\n"), 0o600))
+	require.NoError(t, os.Chtimes(path, file.info.ModTime(), file.info.ModTime()))
+	_, err = file.CheckRecords(t.Context(), func(int) {})
+	require.ErrorContains(t, err, "modified")
 }
 
 func FuzzExportedRowIsReadBackExactly(f *testing.F) {

@@ -36,6 +36,8 @@ type Source struct {
 	// addresses are those of primaries, in ascending order.
 	addresses []string
 	primaries []*redis.Client
+	// initialStatuses is parallel to primaries.
+	initialStatuses []primaryStatus
 	// identity names the processes, because a SCAN cursor is valid only in the one that returned it.
 	identity string
 }
@@ -59,9 +61,9 @@ func Open(ctx context.Context, address string, options Options) (*Source, error)
 		primarySettings := *settings
 		primarySettings.Addr = address
 		primary := redis.NewClient(&primarySettings)
-		s.primaries = append(s.primaries, primary)
 		info := primary.InfoMap(ctx)
-		if err = info.Err(); err == nil && info.Item("Replication", "role") != "master" {
+		status, err := parseStatus(info, settings.DB)
+		if err = errors.Join(err, primary.Close()); err == nil && status.role != "master" {
 			err = fmt.Errorf("it is a replica, whose values can be stale; use its primary, %s", net.JoinHostPort(info.Item("Replication", "master_host"), info.Item("Replication", "master_port")))
 		}
 		// A cluster of Valkey 9 can have several databases too.
@@ -72,7 +74,8 @@ func Open(ctx context.Context, address string, options Options) (*Source, error)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("source %s: %w", address, err), s.Close())
 		}
-		s.identity += " " + address + " " + info.Item("Server", "run_id")
+		s.primaries, s.initialStatuses = append(s.primaries, dialSameProcess(primarySettings, status)), append(s.initialStatuses, status)
+		s.identity += " " + address + " " + status.runID
 	}
 	return s, nil
 }

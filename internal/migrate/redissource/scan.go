@@ -1,6 +1,7 @@
 package redissource
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ type page struct {
 func (s *Source) forEachPage(ctx context.Context, position migrate.Position, visit func(page) error) error {
 	for ; position.Partition < uint(len(s.primaries)); position = (migrate.Position{Partition: position.Partition + 1}) {
 		primary := s.primaries[position.Partition]
-		err := scanPrimary(ctx, primary, position, visit)
+		err := scanPrimary(ctx, primary, s.initialStatuses[position.Partition], position, visit)
 		if redis.HasErrorPrefix(err, "MOVED") || redis.HasErrorPrefix(err, "ASK") {
 			err = fmt.Errorf("%w; wait for the end of its resharding or failover", err)
 		}
@@ -45,7 +46,7 @@ func (s *Source) forEachPage(ctx context.Context, position migrate.Position, vis
 
 // scanPrimary compares the keys without a TTL in a whole iteration with the count of INFO. A server whose writes are paused
 // counts the expired keys, which SCAN omits. SCAN can repeat keys, so only a lower count is an error.
-func scanPrimary(ctx context.Context, primary *redis.Client, start migrate.Position, visit func(page) error) error {
+func scanPrimary(ctx context.Context, primary *redis.Client, initial primaryStatus, start migrate.Position, visit func(page) error) error {
 	var scannedCount int64
 	for position := start; position.Partition == start.Partition; {
 		keys, cursor, err := primary.Scan(ctx, position.Offset, "", scanCount).Result()
@@ -69,24 +70,12 @@ func scanPrimary(ctx context.Context, primary *redis.Client, start migrate.Posit
 			return err
 		}
 	}
-	keyCount, err := countPersistentKeys(ctx, primary)
-	if err == nil && start.Offset == 0 && scannedCount < keyCount {
-		err = fmt.Errorf("SCAN returned %d keys without a TTL, but INFO counts %d; stop the writers of the source", scannedCount, keyCount)
+	status, err := parseStatus(primary.InfoMap(ctx), primary.Options().DB)
+	err = cmp.Or(err, status.checkProcess(initial), status.checkKeyCounts(initial))
+	if err == nil && start.Offset == 0 && scannedCount < status.persistentCount {
+		err = fmt.Errorf("SCAN returned %d keys without a TTL, but INFO counts %d; stop the writers of the source", scannedCount, status.persistentCount)
 	}
 	return err
-}
-
-func countPersistentKeys(ctx context.Context, primary *redis.Client) (int64, error) {
-	info := primary.InfoMap(ctx, "keyspace")
-	line := info.Item("Keyspace", fmt.Sprint("db", primary.Options().DB))
-	if line == "" {
-		return 0, info.Err()
-	}
-	var keyCount, expiringCount int64
-	if _, err := fmt.Sscanf(line, "keys=%d,expires=%d", &keyCount, &expiringCount); err != nil {
-		return 0, fmt.Errorf("INFO keyspace has %q: %w", line, err)
-	}
-	return keyCount - expiringCount, nil
 }
 
 // executePipeline returns the first error that isExpected does not accept.
@@ -143,7 +132,10 @@ func (p *page) describeKeys(ctx context.Context, keys []string) error {
 
 // CheckRecords implements migrate.Source.
 func (s *Source) CheckRecords(ctx context.Context, addProgress func(int)) (migrate.Inventory, error) {
-	inventory := migrate.Inventory{Identity: s.identity}
+	inventory := migrate.Inventory{Identity: s.identity, Location: fmt.Sprint("database ", s.seed.DB, " at ", s.seed.Addr)}
+	for _, status := range s.initialStatuses {
+		inventory.PersistentCount += status.persistentCount
+	}
 	var examples strings.Builder
 	unsupportedCount := 0
 	err := s.forEachPage(ctx, migrate.Position{}, func(current page) error {
@@ -174,15 +166,18 @@ func (s *Source) ReadRecords(ctx context.Context, start migrate.Position, visit 
 				continue
 			}
 			records, err := fetchValues(ctx, current.primary, current.records[first:index+1])
-			if err == nil {
-				err = visit(records, current.start)
-			}
 			if err != nil {
+				return err
+			}
+			if index == len(current.records)-1 {
+				return visit(records, current.next, current.next)
+			}
+			if err := visit(records, current.start, current.next); err != nil {
 				return err
 			}
 			first, size = index+1, 0
 		}
-		return visit(nil, current.next)
+		return visit(nil, current.next, current.next)
 	})
 }
 

@@ -1,0 +1,67 @@
+package redissource
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// primaryStatus is what INFO reports of a server and of the selected database.
+type primaryStatus struct {
+	runID, role               string
+	keyCount, persistentCount int64
+	// expiredCount is the number of keys that have expired in any database.
+	expiredCount int64
+}
+
+func parseStatus(info *redis.InfoCmd, database int) (status primaryStatus, err error) {
+	if err := info.Err(); err != nil {
+		return status, err
+	}
+	status.runID, status.role = info.Item("Server", "run_id"), info.Item("Replication", "role")
+	if status.expiredCount, err = strconv.ParseInt(cmp.Or(info.Item("Stats", "expired_keys"), "0"), 10, 64); err != nil {
+		return status, fmt.Errorf("INFO expired_keys: %w", err)
+	}
+	if line := info.Item("Keyspace", fmt.Sprint("db", database)); line != "" {
+		var expiringCount int64
+		if _, err := fmt.Sscanf(line, "keys=%d,expires=%d", &status.keyCount, &expiringCount); err != nil {
+			return status, fmt.Errorf("INFO keyspace has %q: %w", line, err)
+		}
+		status.persistentCount = status.keyCount - expiringCount
+	}
+	return status, nil
+}
+
+// checkProcess returns an error unless s is of the process of initial, and that is still a primary.
+func (s primaryStatus) checkProcess(initial primaryStatus) error {
+	switch {
+	case s.runID != initial.runID:
+		return fmt.Errorf("it has restarted or was replaced during the import: its run_id has changed from %s to %s", initial.runID, s.runID)
+	case s.role != initial.role:
+		return fmt.Errorf("its role has changed from %s to %s during the import", initial.role, s.role)
+	}
+	return nil
+}
+
+// checkKeyCounts returns an error if s has fewer keys than initial, other than by expiry. The comparison cannot report those keys.
+func (s primaryStatus) checkKeyCounts(initial primaryStatus) error {
+	lostCount := max(initial.persistentCount-s.persistentCount, initial.keyCount-s.keyCount-max(s.expiredCount-initial.expiredCount, 0))
+	if lostCount > 0 {
+		return fmt.Errorf("at least %d of its %d keys were deleted, evicted, moved or given a TTL during the import; stop the writers of the source", lostCount, initial.keyCount)
+	}
+	return nil
+}
+
+// dialSameProcess returns a client that refuses a connection to another process than that of initial. The library reconnects silently.
+func dialSameProcess(settings redis.Options, initial primaryStatus) *redis.Client {
+	settings.OnConnect = func(ctx context.Context, connection *redis.Conn) error {
+		info := redis.NewInfoCmd(ctx, "info")
+		_ = connection.Process(ctx, info) // parseStatus returns the error.
+		status, err := parseStatus(info, settings.DB)
+		return cmp.Or(err, status.checkProcess(initial))
+	}
+	return redis.NewClient(&settings)
+}

@@ -1,0 +1,155 @@
+package migration_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// repeatedImport has one key on each shard. Its first run writes at least deletedKey, on shard 0.
+type repeatedImport struct {
+	*fixture
+	deletedKey, otherKey, content, path string
+}
+
+func (f *fixture) newSubtest(t *testing.T) *fixture {
+	return &fixture{Cluster: f.Cluster, t: t, store: f.store, workDirectory: t.TempDir()}
+}
+
+// startBlockedImport returns once deletedKey exists. The import cannot complete its batch before resumeShard is called.
+func (r repeatedImport) startBlockedImport(arguments ...string) (process *supervisor.Process, resumeShard func()) {
+	paused := r.Topology.GetShardNodes(1)
+	require.NoError(r.t, r.Faults.PauseNodes(paused))
+	process = testcluster.StartCommand(r.t, r.buildImport(arguments...)...)
+	testcluster.WaitForValue(r.t, "100", func() string { return string(r.executeCommand("GET", r.deletedKey).Bytes) })
+	return process, func() { require.NoError(r.t, r.Faults.ResumeNodes(paused)) }
+}
+
+// writeLegacyState writes deletedKey, and the state file of an earlier version that has acknowledged lastLine.
+func (r repeatedImport) writeLegacyState(incarnation raft.HistoryID, suffix string, lastLine int) {
+	identity := fmt.Sprintf(`%x csvfile.Options{Encoding:"", Delimiter:"", KeyColumn:"", ValueColumn:"", LimitColumn:"", ReleasesHolds:false, KeyPrefix:"", KeySuffix:"", `+
+		`DecimalMark:"", DecimalCount:0, HasVerbatimKeys:false, HasVerbatimValues:false%s}`, sha256.Sum256([]byte(r.content)), suffix)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", fmt.Sprintf("%s %016x", r.Topology.ID, uint64(incarnation)), identity))
+	r.writeFile(fmt.Sprintf("leasekv-import-%x.json", digest[:8]), fmt.Sprintf(`{"start_time":"2027-01-01T00:00:00Z","next":{"partition":0,"offset":%d}}`, lastLine))
+	r.executeCommand("SET", r.deletedKey, "100")
+}
+
+func (r repeatedImport) importFromServer(port int, arguments ...string) (server *redis.Client, address string) {
+	server, address = startServer(r.t, findServerProgram(r.t), port, "", arguments...), "redis://"+formatAddress(port)
+	require.NoError(r.t, server.MSet(r.t.Context(), r.deletedKey, 100, r.otherKey, 100).Err())
+	r.requireImport("2 equal", address)
+	return server, address
+}
+
+func stopServer(t *testing.T, server *redis.Client) {
+	_ = server.ShutdownNoSave(t.Context()).Err() // The server exits without a reply.
+	require.Eventually(t, func() bool { return server.Ping(t.Context()).Err() != nil }, testcluster.Timeout, time.Millisecond)
+}
+
+func TestNoRepeatRecreatesADeletedKey(t *testing.T) {
+	cluster := startFixture(t, testcluster.Options{})
+	incarnation, err := adminclient.NewClient(cluster.Topology).GetClusterStatus(t.Context()).FindOrigin()
+	require.NoError(t, err)
+	require.NotZero(t, incarnation)
+	const deletedMessage, uncertainMessage = "keys were deleted from the cluster", "repeat the command with --create-uncertain"
+	for _, path := range []struct {
+		name, expected string
+		// runFirst returns the arguments of the repeat.
+		runFirst func(r repeatedImport) []string
+	}{
+		{"complete", deletedMessage, func(r repeatedImport) []string {
+			r.requireImport("2 equal", r.path)
+			return []string{r.path, "--multiline-fields"}
+		}},
+		{"killed", uncertainMessage, func(r repeatedImport) []string {
+			process, resumeShard := r.startBlockedImport(r.path)
+			process.Kill()
+			resumeShard()
+			return []string{r.path}
+		}},
+		{"concurrent", deletedMessage, func(r repeatedImport) []string {
+			process, resumeShard := r.startBlockedImport(r.path)
+			output, err := testcluster.RunCommand(r.t, r.buildImport(r.path, "--timeout", "1s")...)
+			resumeShard()
+			require.Error(r.t, err)
+			require.Contains(r.t, output, "another run of this import")
+			require.NoError(r.t, process.WaitForExit(testcluster.NewContext(r.t)))
+			return []string{r.path}
+		}},
+		{"0.4.0", deletedMessage, func(r repeatedImport) []string {
+			r.writeLegacyState(incarnation, "", 2)
+			return []string{r.path}
+		}},
+		{"0.4.0,interrupted", uncertainMessage, func(r repeatedImport) []string {
+			r.writeLegacyState(incarnation, "", 0)
+			return []string{r.path}
+		}},
+		{"0.4.0,newly-required-options", deletedMessage, func(r repeatedImport) []string {
+			r.writeLegacyState(incarnation, "", 2)
+			return []string{r.path, "--verbatim-keys", "--delimiter", ",", "--multiline-fields"}
+		}},
+		{"0.4.0,before-adopt", deletedMessage, func(r repeatedImport) []string {
+			r.writeLegacyState(0, "", 2)
+			return []string{r.path}
+		}},
+		{"development-build", deletedMessage, func(r repeatedImport) []string {
+			r.writeLegacyState(incarnation, ", HasMultilineFields:false", 2)
+			return []string{r.path}
+		}},
+		{"restarted-source", uncertainMessage, func(r repeatedImport) []string {
+			port, directory := testcluster.ReservePorts(r.t, 1), r.t.TempDir()
+			server, address := r.importFromServer(port, "--dir", directory)
+			require.NoError(r.t, server.Save(r.t.Context()).Err())
+			stopServer(r.t, server)
+			startServer(r.t, findServerProgram(r.t), port, "", "--dir", directory)
+			return []string{address}
+		}},
+	} {
+		t.Run(path.name, func(t *testing.T) {
+			r := repeatedImport{fixture: cluster.newSubtest(t), deletedKey: fmt.Sprintf("{b}%x", path.name), otherKey: fmt.Sprintf("{a}%x", path.name)}
+			r.content = r.deletedKey + ",100\n" + r.otherKey + ",100\n"
+			r.path = r.writeFile("cards.csv", r.content)
+			arguments := path.runFirst(r)
+			require.EqualValues(t, 1, r.executeCommand("DEL", r.deletedKey).Integer)
+			for range 2 {
+				r.requireImportFailure(path.expected, arguments...)
+				require.Zero(t, r.executeCommand("EXISTS", r.deletedKey).Integer)
+			}
+			if arguments = append(arguments, "--create-uncertain"); path.expected == uncertainMessage {
+				r.requireImport("2 equal", arguments...)
+				r.executeCommand("DEL", r.deletedKey)
+			}
+			r.requireImportFailure(deletedMessage, arguments...)
+			require.Zero(t, r.executeCommand("EXISTS", r.deletedKey).Integer)
+		})
+	}
+}
+
+func TestKnownIssueStateOfRelease040IsNotFoundAfterARestore(t *testing.T) {
+	const formerIncarnation = 1
+	r := repeatedImport{fixture: startFixture(t, testcluster.Options{}), deletedKey: "card:1", content: "card:1,100\n"}
+	r.writeLegacyState(formerIncarnation, "", 1)
+	r.executeCommand("DEL", r.deletedKey)
+	r.requireImport("created 1 keys", r.writeFile("cards.csv", r.content)) // The correct result is a missing key.
+}
+
+func TestExpiryIsCompared(t *testing.T) {
+	f := startFixture(t, testcluster.Options{})
+	expiryTime := time.Now().Add(24 * time.Hour).UTC().Format(time.RFC3339)
+	f.executeCommand("SET", "persistent", "1")
+	for key, seconds := range map[string]string{"expiring": "3600", "early": "3600", "late": "172800", "relative": "3600"} {
+		f.executeCommand("SET", key, "1", "EX", seconds)
+	}
+	path := f.writeFile("cards.csv", fmt.Sprintf("key,value,ttl,expires_at\npersistent,1,3600,\nexpiring,1,,\nearly,1,,%[1]s\nlate,1,,%[1]s\nrelative,1,86400,\nnew,1,,%[1]s\n", expiryTime))
+	output := testcluster.RequireFailure(t, f.buildImport(path)...)
+	testcluster.RequireSubstrings(t, output, "line 2:", "line 3:", "line 4:", "3 equal, 3 different")
+}
