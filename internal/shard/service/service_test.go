@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path"
+	"syscall"
 	"testing"
 	"time"
 
@@ -222,6 +223,38 @@ func TestPausedServiceCostsOneTimeout(t *testing.T) {
 	m.disk.Crash()
 	m.disk.GetServiceVolume().Wipe(m.logPath)
 	n.requireIntactRestart()
+}
+
+func TestFailedBatchReleasesNoSharedLogThatARestartNeeds(t *testing.T) {
+	for name, beginBatch := range map[string]func(n *testNode){
+		"new service": func(n *testNode) { n.store.AttachService(storage.SharedLogReference{ID: 78}) },
+		"idle grant":  func(n *testNode) { n.machine.now = n.machine.now.Add(time.Minute) },
+		"checkpoint":  func(n *testNode) { n.store.RequestCheckpoint() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newTestMachine(t, 1)
+			n := m.startNode(1, 0)
+			for range 3 {
+				require.NoError(t, m.appendEntries(1, n))
+			}
+			m.disk.FailAtOperation(1, syscall.ENOSPC)
+			beginBatch(n)
+			// Later iterations must neither forget the grant nor repeat the batch without end.
+			for range 3 {
+				for n.store.AdvanceGrant(m.now); len(m.jobs) > 0; m.jobs = m.jobs[1:] {
+					m.jobs[0]()
+				}
+			}
+			n.store.AttachService(storage.SharedLogReference{ID: 78})
+			require.True(t, n.store.NamesGrant())
+			require.True(t, n.store.NamesDetachedLog())
+			m.disk.Crash()
+			needsLog, err := storage.NeedsSharedLog(m.disk, n.getDirectory(), storage.Identity{Node: n.id})
+			require.NoError(t, err)
+			require.True(t, needsLog)
+			n.requireIntactRestart()
+		})
+	}
 }
 
 func TestDisagreementCausesRecovery(t *testing.T) {

@@ -110,12 +110,14 @@ func (s *Store) GetGrantDeadline() clock.Instant {
 }
 
 // NamesGrant reports whether a restart would need a shared log, now or after the batch in flight.
-func (s *Store) NamesGrant() bool { return s.grants.named.id != 0 || s.grants.naming.id != 0 }
+func (s *Store) NamesGrant() bool {
+	return s.grants.named.id != 0 || s.grants.naming.id != 0 || s.grants.hasFailedWithGrant
+}
 
-// NamesDetachedLog is NamesGrant for the logs other than that of the last AttachService.
+// NamesDetachedLog is NamesGrant for the logs other than that of the last AttachService. After a failed batch it equals NamesGrant.
 func (s *Store) NamesDetachedLog() bool {
 	g := &s.grants
-	return g.named.id != 0 && g.named.log != g.log && !defect.NamedLogReleased || g.naming.id != 0 && g.naming.log != g.log
+	return g.named.id != 0 && g.named.log != g.log && !defect.NamedLogReleased || g.naming.id != 0 && g.naming.log != g.log || g.hasFailedWithGrant
 }
 
 // ReleaseGrant syncs the replayed entries to the node's own log, and then calls done on the event loop.

@@ -32,6 +32,8 @@ type grantWriter struct {
 	isWriting     bool
 	// finalGrantIndex is 0 until a batch fails, and then keeps the result of GetSyncedGrantIndex.
 	finalGrantIndex raft.Index
+	// hasFailedWithGrant is true once a batch has failed while named or naming was set. The stored log may end in either.
+	hasFailedWithGrant bool
 	// segment is nil unless the grant with terms is open. terms lasts until the next own batch.
 	segment *grant.Segment
 	terms   grant.Terms
@@ -225,7 +227,7 @@ func (g *grantWriter) finishOwnBatch(err error) {
 	own, isOpening := &g.store.log, g.naming.id != 0 && g.naming.id != g.named.id
 	if g.isWriting = false; err != nil {
 		// No later batch can be written, so none is due.
-		g.finalGrantIndex = g.store.GetSyncedGrantIndex()
+		g.finalGrantIndex, g.hasFailedWithGrant = g.store.GetSyncedGrantIndex(), g.store.NamesGrant()
 		g.named = grantReference{}
 	} else {
 		g.named = g.naming
