@@ -5,4 +5,5 @@ That step [waits](voter-removed-for-unhealthy-replacement.md) while the replacem
 
 Both now remove such a replacement.
 
-Test: `TestVoterIsNotRemovedForALessHealthyReplacement` checks for every pair of conditions that the cancellation's step is permitted. No cost.
+Test: `TestVoterIsNotRemovedForALessHealthyReplacement` checks for every pair of conditions that the cancellation's step is permitted.
+On real processes, with the replacement's peer links cut, both commands timed out before and succeed now. No cost.
