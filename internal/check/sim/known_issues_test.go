@@ -205,14 +205,23 @@ func TestKnownIssueOnsetOfLagInterruptsTheLeaseOfTheFastProfile(t *testing.T) {
 	}
 }
 
-// A change of any message changes what a seed does, so a pass proves no fix, and is skipped. The winner of this seed has slow and
-// narrow links, as in TestKnownIssueWinnerOnVeryNarrowLinksResumesLate.
+// A change of any message changes what a seed does, so one that passes proves no fix, and is skipped. A sweep finds others.
 func TestKnownIssueRareSeedsMissATimeLimit(t *testing.T) {
 	t.Parallel()
-	const seed = 1000090573743
-	violation := Run(seed, Options{}).Violation
-	if violation == nil {
-		t.Skipf("seed %d no longer reaches the trigger", seed)
+	for name, run := range map[string]struct {
+		seed    uint64
+		options Options
+	}{
+		"winner with slow and narrow links": {1000090573743, Options{}},
+		// journal/bugs/load-guard-after-partition.md
+		"slow winner after a partition": {2000002073573, defaultOptions},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violation := Run(run.seed, run.options).Violation
+			if violation == nil {
+				t.Skipf("seed %d no longer reaches the trigger", run.seed)
+			}
+			require.Equal(t, CheckLiveness, violation.Check, "%v", violation)
+		})
 	}
-	require.Equal(t, CheckLiveness, violation.Check, "%v", violation)
 }
