@@ -25,7 +25,7 @@ A default directory that is unusable at the start was ignored altogether. Now it
 Only a node that stops acknowledging could prevent it. One full or read-only mount on a majority would then stop a cluster that 0.4.0 keeps running. If all holders are rolled back with unwritable directories, the loss is unnoticed too.
 
 **Tests.** `TestUnwritableIdentityDirectoryHidesNoRollback`, `TestShardWithUnwritableIdentityDirectoriesServesAfterAPowerLoss` and `TestUnwritableIdentityDirectoryIsReported` run real nodes.
-`TestLogEndIsUnprovedAfterARebootUnlessItsRecordWasKept`, `TestUnprovedLogEndNeedsAnAnswerFromEveryVoter` and `TestOverdueRecordCountsAsFailed` cover the rules. The simulator has no unwritable identity directory.
+`TestLogEndIsUnprovedAfterARebootUnlessItsRecordWasKept`, `TestUnprovedLogEndNeedsAnAnswerFromEveryVoter` and `TestOverdueRecordCountsAsFailed` cover the rules. The simulator's `checkRollbackWithoutRecords` rolls back a machine whose directory stays unwritable. It does not model the file `unrecorded`.
 `TestKnownIssueRollbackIsHiddenByAFailureOfTheIdentityDirectoryThatLeavesNoTrace` shows what remains.
 
-**Cost.** One synchronous write at the first start of a boot. A shard that needs such a node stays down while another voter is away. If a majority restarts again during that wait, it needs `leasekv recover`.
+**Cost.** One synchronous write at the first start of a boot. A shard that needs such a node stays down while another voter is away. The wait [outlasts a restart](restart-during-unproved-wait-stops-shard.md).

@@ -184,7 +184,11 @@ func (c *cluster) checkFeedKeys(n *node, state *kv.State, applied *committedEntr
 			equalCount++
 		}
 	}
-	if expected := c.states[applied.version]; values != expected || liveCount != equalCount || liveCount != state.CountKeys() {
+	expected, expectedCount := c.states[applied.version], state.CountKeys()
+	if c.moves == nil && state.HasSlotTable() { // The epoch has started with disabled slots, whose keys no consumer may see.
+		expected, expectedCount = modelState{}, 0
+	}
+	if values != expected || liveCount != equalCount || liveCount != expectedCount {
 		c.reportViolation(CheckFeed, "at index %d the feed yields %q and %d keys, of which %d equal the %d of %v, expected %q",
 			applied.Index, values, liveCount, equalCount, state.CountKeys(), n, expected)
 	}

@@ -30,9 +30,11 @@ func (n *node) loadLogEnd(id storage.DirectoryID) (storage.LogEnd, storage.Grant
 	return n.logEnds[id], n.grantEnds[id]
 }
 
+func (n *node) isLogEndKept(storage.DirectoryID) bool { return !n.isIdentityUnwritable }
+
 // recordLogEnd has no lag, so every run proves that no record makes an intact node recover.
 func (n *node) recordLogEnd() {
-	if n.isLoaded() {
+	if n.isLoaded() && !n.isIdentityUnwritable {
 		n.logEnds[n.process.store.GetDirectoryID()] = n.process.store.GetLogEnd()
 	}
 }
@@ -40,7 +42,9 @@ func (n *node) recordLogEnd() {
 // recordStalledGrants follows each output of the service, for the same proof.
 func (s *serviceProcess) recordStalledGrants() {
 	for _, stalled := range s.service.ListStalledGrants() {
-		s.node.grantEnds[stalled.DirectoryID] = stalled.End
+		if !s.node.isIdentityUnwritable {
+			s.node.grantEnds[stalled.DirectoryID] = stalled.End
+		}
 	}
 }
 
@@ -66,6 +70,7 @@ func (n *node) applyIdentityFile() {
 // identityScenarios exceed the faults that a shard tolerates without identity files.
 var identityScenarios = []func(*cluster){
 	(*cluster).checkForeignDirectories, (*cluster).checkReplacedDirectories, (*cluster).checkForeignLeader, (*cluster).checkRolledBackMachines,
+	(*cluster).checkRestartsWithoutRecords, (*cluster).checkRollbackWithoutRecords,
 }
 
 // checkIdentityFiles runs scenario on a new cluster whose machines have identity files. It must first converge after a power loss.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -40,6 +41,8 @@ type majorityLoss struct {
 	reachable []*node
 	// backup is nil in a recovery.
 	backup *backupImage
+	// disabledSlots is that of replica.Replica.StartEpoch. It rules out a backup.
+	disabledSlots slot.Set
 }
 
 type backupImage struct {
@@ -57,15 +60,15 @@ func (i *faultGenerator) simulateMajorityLoss() *faultGenerator {
 }
 
 // replaceEpoch destroys the majority, and runs until a new epoch has committed an entry.
-func (i *faultGenerator) replaceEpoch() {
+func (i *faultGenerator) replaceEpoch(disabledSlots ...slot.Range) {
 	// A transfer that began before the end of the faults may still be in progress.
 	if !i.runUntil(i.scaleTimeout(0.5), func() bool { return i.findLeader() != nil }) {
 		i.reportViolation(CheckLiveness, "the converged shard has lost its leader:%s", i.describeNodes())
 	}
-	d := &majorityLoss{faultGenerator: i, history: i.findLeader().process.replica.GetHistory()}
+	d := &majorityLoss{faultGenerator: i, history: i.findLeader().process.replica.GetHistory(), disabledSlots: disabledSlots}
 	d.members, _ = i.findLeader().process.replica.GetMembership()
 	i.isStopped = false
-	if backup := d.takeBackup(); i.random.drawBool(0.4) {
+	if backup := d.takeBackup(); i.random.drawBool(0.4) && len(disabledSlots) == 0 {
 		d.backup = backup
 	}
 	d.divergeLogs()
@@ -276,7 +279,7 @@ func (d *majorityLoss) loadSeed(seed *node, epoch raft.Epoch) error {
 	}
 	if d.backup == nil {
 		d.countPath(pathLogRecovered)
-		return target.StartEpoch(epoch, d.members, fenced, raft.FeatureVersionBase, nil)
+		return target.StartEpoch(epoch, d.members, fenced, raft.FeatureVersionBase, nil, d.disabledSlots...)
 	}
 	source, err := target.BeginImport(epoch, d.members, fenced, version, d.backup.logTime)
 	if err != nil {

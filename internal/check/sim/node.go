@@ -75,6 +75,8 @@ type node struct {
 	// logEnds is beside identityFile. Without that file it is dropped at each damage, so that the other defenses stay tested.
 	logEnds   map[storage.DirectoryID]storage.LogEnd
 	grantEnds map[storage.DirectoryID]storage.GrantEnd
+	// isIdentityUnwritable keeps logEnds and grantEnds from changing.
+	isIdentityUnwritable bool
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
 	maxSentTerm  raft.Term
 	maxSentIndex raft.Index
@@ -204,7 +206,7 @@ func (n *node) startProcess() {
 	}
 	store, err := storage.Open(p.addServiceOptions(storage.Options{
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
-		CheckDirectory: n.checkDirectory, LoadLogEnd: n.loadLogEnd, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
+		CheckDirectory: n.checkDirectory, LoadLogEnd: n.loadLogEnd, IsLogEndKept: n.isLogEndKept, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
 		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()), MaxReplaySize: 2 * int64(c.settings.RetainedLogSize),
 	}))

@@ -40,7 +40,9 @@ func (s *Store) replayGrant(replay *logReplay, contents *Contents) error {
 		s.options.Logger.Info("replaying entries of the shared log", "entry_count", len(g.consumed))
 	}
 	contents.Entries, contents.Commit, replay.last.commitAck = append(contents.Entries, g.consumed...), g.commit, g.commitAck
-	s.isRollbackSuspected = s.isRollbackSuspected || scan.isRollbackSuspected && replay.damage == nil
+	if scan.isRollbackSuspected && replay.damage == nil {
+		s.isRollbackSuspected, s.isLogEndUnproved = true, false
+	}
 	return nil
 }
 
@@ -77,5 +79,5 @@ func (s *Store) resumeGrant(replay *logReplay) error {
 	if s.grants.named = replay.last.grant; !s.NamesGrant() || !s.isRollbackSuspected {
 		return nil
 	}
-	return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber + 1 })
+	return s.storeSuspicion(replay.newestNumber + 1)
 }

@@ -63,8 +63,13 @@ func (s *Store) checkLogEndKept(replay *logReplay) error {
 		return nil
 	}
 	s.isRollbackSuspected, s.isLogEndUnproved = true, true
-	return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber })
+	return s.storeSuspicion(replay.newestNumber)
 }
 
-// IsLogEndUnproved reports whether Options.IsLogEndKept is the only cause of IsRollbackSuspected.
+// storeSuspicion makes each start suspect a rollback, for the same cause, until a batch follows lastBatch.
+func (s *Store) storeSuspicion(lastBatch uint64) error {
+	return s.updateManifest(func(m *manifest) { m.suspectedBatch, m.isLogEndUnproved = lastBatch, s.isLogEndUnproved })
+}
+
+// IsLogEndUnproved reports whether Options.IsLogEndKept, at this or an earlier start, is the only cause of a suspected rollback.
 func (s *Store) IsLogEndUnproved() bool { return s.isLogEndUnproved }

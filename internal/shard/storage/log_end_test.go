@@ -2,8 +2,11 @@ package storage
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 func TestLogEndIsUnprovedAfterARebootUnlessItsRecordWasKept(t *testing.T) {
@@ -25,7 +28,37 @@ func TestLogEndIsUnprovedAfterARebootUnlessItsRecordWasKept(t *testing.T) {
 			_, err := node.openAndLoad()
 			require.NoError(t, err)
 			require.Equal(t, reboots && !isKept, node.store.IsRollbackSuspected(), "seed %d, start %d", seed, startIndex)
-			require.Equal(t, reboots && !isKept && startIndex == 0, node.store.IsLogEndUnproved(), "seed %d, start %d", seed, startIndex)
+			require.Equal(t, reboots && !isKept, node.store.IsLogEndUnproved(), "seed %d, start %d", seed, startIndex)
+			node.memory.Kill()
+		}
+	}
+}
+
+func TestUnprovedLogEndOutlastsARestartUntilEvidenceAppears(t *testing.T) {
+	for _, isOverwritten := range []bool{false, true} {
+		node := newMemoryNode(t, 0)
+		require.NoError(t, node.runWorkload(3))
+		node.memory.Crash()
+		node.options.IsLogEndKept = func(DirectoryID) bool { return false }
+		require.NoError(t, node.restartIntact())
+		appendSuspicion := func() {
+			write := node.makeWrite(node.acknowledged.getLastIndex() + 1)
+			write.State.IsRollbackSuspected = true
+			require.NoError(t, node.appendWrite(write))
+		}
+		appendSuspicion()
+		image := node.memory.CaptureImage(testDirectory)
+		appendSuspicion()
+		if node.memory.Crash(); isOverwritten {
+			node.memory.AdvanceClock(time.Minute)
+			node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		}
+		for range 2 {
+			contents, err := node.openAndLoad()
+			require.NoError(t, err)
+			require.False(t, contents.State.IsRecovering)
+			require.True(t, contents.State.IsRollbackSuspected)
+			require.Equal(t, !isOverwritten, node.store.IsLogEndUnproved())
 			node.memory.Kill()
 		}
 	}

@@ -42,7 +42,9 @@ type manifest struct {
 	recoveryID string
 	// suspectedBatch numbers the newest batch when a rollback was suspected. The next one records that in the hard state.
 	suspectedBatch uint64
-	pendingRenames []pendingRename
+	// isLogEndUnproved is true if Options.IsLogEndKept was the only cause of the last suspicion.
+	isLogEndUnproved bool
+	pendingRenames   []pendingRename
 	// sealedCommit is the commit of the boot record at the last seal.
 	sealedCommit raft.Position
 	// uncertainEnd is the last entry at the last start that may have lost the knowledge of a commit (stored_commit.go).
@@ -79,6 +81,7 @@ var taggedManifestFields = wire.TaggedFields[manifest]{
 	wire.NewUintField(7, math.MaxInt64, func(m *manifest) *raft.Term { return &m.sealedCommit.Term }),
 	wire.NewUintField(8, math.MaxInt64, func(m *manifest) *raft.Index { return &m.uncertainEnd.Index }),
 	wire.NewUintField(9, math.MaxInt64, func(m *manifest) *raft.Term { return &m.uncertainEnd.Term }),
+	wire.NewBoolField(10, func(m *manifest) *bool { return &m.isLogEndUnproved }),
 }
 
 func (m *manifest) appendFields(buffer []byte) []byte {

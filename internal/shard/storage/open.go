@@ -88,6 +88,7 @@ func (s *Store) inspectDirectory() error {
 		cause = cmp.Or(s.bootRecord.checkNewestBatch(search.batchNumber), s.bootRecord.checkPath(s.options.Directory), m.checkSeal(search.batchNumber))
 	}
 	s.isRollbackSuspected = search.batchNumber != 0 && search.batchNumber <= m.suspectedBatch
+	s.isLogEndUnproved = m.isLogEndUnproved && (s.isRollbackSuspected || newest.state.IsRollbackSuspected)
 	isEmpty := errors.Is(cause, errEmpty) || newest.recoveryCause == errEmpty.Error() && newest.state.Term == 0
 	request, err := s.findRecoveryRequest(m, isEmpty)
 	if err != nil {

@@ -103,8 +103,8 @@ func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
 		}
 		if isLateModification(attributes.ModifyTime, replay.writeTime, m) && attributes.ModifyTime > s.storedLabel.announcedTime+writeTimeTolerance {
 			s.options.Logger.Warn("a segment was modified after its last batch", "file", writable.getName(), "delay", time.Duration(attributes.ModifyTime-replay.writeTime))
-			s.isRollbackSuspected = true
-			return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber })
+			s.isRollbackSuspected, s.isLogEndUnproved = true, false
+			return s.storeSuspicion(replay.newestNumber)
 		}
 	}
 	return nil
