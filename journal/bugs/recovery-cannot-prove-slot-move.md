@@ -8,7 +8,7 @@
 | No document recorded the move, and a partition separated the shards, or `recover` was killed | It started the epoch first, and disabled the slots afterwards, if a leader reported a move | It asks every node. If one has a slot table, the epoch's first snapshot has disabled slots | `TestRecoveryWithoutADocumentServesNoSlotDuringAPartition`, `TestKilledRecoveryLeavesTheSlotsDisabled`, `TestEpochStartsWithDisabledSlotsUnlessTheLogHasASlotTable` |
 | The backup preceded the move, but was later than the recovered log | Both copies had one version, and the former owner's own was selected | `restore` compares their last changes in the former owner's feed, and raises the version of a later backup | `TestRestoreSelectsTheLaterOfLogAndBackup`, `TestBackupIsLaterOnlyThanADisabledCopyThatLacksItsChanges` |
 
-The simulator runs the ranking of copies, but neither command.
+The simulator runs the ranking of copies and starts epochs with disabled slots, but runs neither command.
 
 **Cost.** Nothing for reads and writes. The admin API has one more field in the start of an epoch and one in a slot report.
 

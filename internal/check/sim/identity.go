@@ -70,7 +70,7 @@ func (n *node) applyIdentityFile() {
 // identityScenarios exceed the faults that a shard tolerates without identity files.
 var identityScenarios = []func(*cluster){
 	(*cluster).checkForeignDirectories, (*cluster).checkReplacedDirectories, (*cluster).checkForeignLeader, (*cluster).checkRolledBackMachines,
-	(*cluster).checkRestartsWithoutRecords, (*cluster).checkRollbackWithoutRecords,
+	(*cluster).checkRestartsWithoutRecords, (*cluster).checkRebootsBesideALeader, (*cluster).checkRollbackWithoutRecords,
 }
 
 // checkIdentityFiles runs scenario on a new cluster whose machines have identity files. It must first converge after a power loss.

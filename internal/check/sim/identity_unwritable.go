@@ -1,6 +1,10 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
 
 // checkRestartsWithoutRecords cuts the power of machines with unwritable identity directories. One stays down while the
 // others restart again. The shard must then converge without an operator.
@@ -20,6 +24,33 @@ func (c *cluster) checkRestartsWithoutRecords() {
 			n.isIdentityUnwritable = n.isIdentityUnwritable && c.random.drawBool(0.8)
 			n.endProcess(drawElement(c.random, exitKill, exitReboot, exitPowerLoss), 0)
 		}
+	}
+	c.checkConvergence()
+}
+
+// checkRebootsBesideALeader reboots followers with unwritable identity directories while another is down. If the other nodes are a
+// majority, those followers must become voters again. In any case the shard must converge once the missing follower has returned.
+func (c *cluster) checkRebootsBesideALeader() {
+	leader := c.findLeader()
+	if len(c.nodes) < 3 || leader == nil {
+		return
+	}
+	followers := slices.DeleteFunc(drawPermutation(c.random, c.nodes), func(n *node) bool { return n == leader })
+	followers[0].endProcess(exitPowerLoss, never)
+	rebooted := followers[1:][:1+c.random.IntN(len(followers)-1)]
+	for _, n := range rebooted {
+		n.isIdentityUnwritable = true
+		n.endProcess(exitPowerLoss, 0)
+	}
+	hasQuorum := len(followers)-len(rebooted) >= raft.ComputeQuorum(len(c.nodes))
+	if !hasQuorum { // A leader that steps down releases its followers, but one that loses power does not.
+		c.runFor(c.scaleTimeout(0.3))
+		leader.endProcess(exitPowerLoss, 0)
+	}
+	isWaiting := func(n *node) bool { return !n.isLoaded() || !n.process.isDurableVoter() }
+	hasWaitEnded := c.pollUntil(c.scaleTimeout(4), func() bool { return !slices.ContainsFunc(rebooted, isWaiting) })
+	if !hasWaitEnded && hasQuorum {
+		c.reportViolation(CheckLiveness, "%v have not all recovered through the leader:%s", rebooted, c.describeNodes())
 	}
 	c.checkConvergence()
 }

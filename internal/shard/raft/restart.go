@@ -143,7 +143,7 @@ func (g *restartGuard) probeMissingVoters() {
 	}
 	check.lateProbeTime = g.now.Raw.Add(g.config.Timing.HeartbeatInterval)
 	for _, peer := range g.listProbedPeers() {
-		if !check.intact.containsNode(peer) {
+		if !check.intact.containsNode(peer) || g.lacksRecoveryQuorum() {
 			g.host.sendMessage(Message{Type: MessageProbe, To: peer, Probe: g.newProbe(peer)})
 		}
 	}

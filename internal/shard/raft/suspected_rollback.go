@@ -45,9 +45,25 @@ func (g *restartGuard) resolveSuspectedRollback() {
 	switch {
 	case !g.isBlockedBySuspectedRollback(g.log.getLastPosition()):
 		g.state.IsRollbackSuspected = false
-	case g.isBlockedBySuspectedRollback(g.check.best) && g.host.GetLeader() != None && g.now.Raw.Sub(g.check.start) >= g.config.Timing.ElectionTimeout:
+	case g.isBlockedBySuspectedRollback(g.check.best) && g.host.GetLeader() != None && g.now.Raw.Sub(g.check.start) >= g.config.Timing.ElectionTimeout && !g.lacksRecoveryQuorum():
 		g.host.beginRecovery()
 	}
+}
+
+// lacksRecoveryQuorum reports whether an unproved log end must not start a recovery yet. Only a majority of other voters can finish
+// it. A majority of recovering nodes would need an operator, whereas their waits end when the missing voter returns.
+func (g *restartGuard) lacksRecoveryQuorum() bool {
+	if !g.state.IsRollbackSuspected || !g.check.isLogEndUnproved {
+		return false
+	}
+	membership, count := g.log.getMembership(), 0
+	for _, member := range membership {
+		// A leader answers that it cannot vote.
+		if !member.IsLearner && (member.ID == g.host.GetLeader() || g.check.unsuspected.containsNode(member.ID)) {
+			count++
+		}
+	}
+	return count < membership.CountQuorum()
 }
 
 // IsRollbackSuspected is true until the resolution of a suspected rollback is durable.
