@@ -25,6 +25,8 @@ type connectionState struct {
 	// A predecessor of 0.4.0 states none of these.
 	areScriptsPassed, wasMultiAlone, splitsPipelines bool
 	libraryEvidence                                  libraryEvidence
+	// hasUsersRefusal is true if a usersRefusal extends to the waiting input.
+	hasUsersRefusal bool
 }
 
 // maxFlushDelay is how long a leaving connection waits for its client to read. It then takes its unsent replies along,
@@ -53,6 +55,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewStringField(14, func(s *connectionState) *string { return &s.session.RefusedSlots }),
 	wire.NewUintField(15, evidenceKnownName, func(s *connectionState) *libraryEvidence { return &s.libraryEvidence }),
 	wire.NewBoolField(16, func(s *connectionState) *bool { return &s.splitsPipelines }),
+	wire.NewBoolField(17, func(s *connectionState) *bool { return &s.hasUsersRefusal }),
 }
 
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.
@@ -83,7 +86,8 @@ func (c *connection) leaveServer() {
 		encodedState = wire.AppendBytes([]byte{outputTag}, output)
 	}
 	relay, sessionState := c.describeRelay(), c.exportSession()
-	if sessionState.RefusedSlots != "" || sessionState.InputAge > 0 { // The successor applies them to the input that it can measure.
+	hasUsersRefusal := c.followsUsersRefusal() && c.MeasureWaitingInput() > 0
+	if sessionState.RefusedSlots != "" || sessionState.InputAge > 0 || hasUsersRefusal { // The successor applies them to the input that it can measure.
 		c.socket.KeepEncryptedInput()
 	}
 	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.
@@ -92,7 +96,7 @@ func (c *connection) leaveServer() {
 		}
 		state := connectionState{
 			c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay,
-			sessionState, c.areScriptsPassed(), c.wasMultiAlone, c.splitsPipelines, c.libraryEvidence,
+			sessionState, c.areScriptsPassed(), c.wasMultiAlone, c.splitsPipelines, c.libraryEvidence, hasUsersRefusal,
 		}
 		c.dropRequests()
 		c.server.handOver(fd, connectionStateFields.AppendFields(encodedState, &state))
@@ -122,6 +126,9 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 		c.splitsPipelines, c.adoptedInputSize = state.splitsPipelines, len(state.keptInput)
 		c.adoptRelay(state.relay)
 		c.importSession(state.session)
+		if state.hasUsersRefusal {
+			c.usersRefusal.endOffset = c.MeasureWaitingInput()
+		}
 		c.ScheduleAdvance() // This server may have a successor already.
 		return c
 	}))

@@ -196,3 +196,42 @@ func TestNoDataCommandIsServedWhileUsersAreUnconfirmed(t *testing.T) {
 		client.runScript(command + " => -" + errUnconfirmedUsers.Error())
 	}
 }
+
+func TestRefusalForUnconfirmedUsersPassesToTheSuccessor(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, "blue", "m1")
+	store, h := securitytest.OpenStore(t, directory, "blue", "m1"), startCommittingHarness(t)
+	confirmUsers := func(remaining time.Duration) {
+		store.ConfirmUsersUntil(time.Now().Add(remaining))
+		store.ReloadFiles(slog.New(slog.DiscardHandler))
+		h.callOnLoop(func() { h.server.SetSecurity(store.GetState()) })
+	}
+	confirmUsers(time.Hour)
+	client := h.connectSecureClient(directory.GetOperatorSource())
+	client.runScript("INCR b => :1")
+	var handler *connection
+	h.callOnLoop(func() {
+		handler = h.lastHandler.(*connection)
+		h.changeRoute(replica.Route{Term: 2})
+	})
+	client.sendCommands("EXISTS b")
+	h.waitUntil("a held read", func() bool { return handler.session.CountRequests() == 1 })
+	confirmUsers(-time.Second)
+	client.sendCommands("INCRBY b 10")
+	h.waitUntil("a queued refusal", func() bool { return handler.session.CountRequests() == 2 })
+	confirmUsers(time.Hour)
+
+	isAdopted := false
+	h.callOnLoop(func() {
+		h.server.HandOverConnections(func(fd int, state []byte) {
+			h.server.handOver = nil
+			h.loop.Post(func() { isAdopted = h.server.AdoptConnection(h.loop, fd, state) == nil })
+		})
+	})
+	client.sendCommands("INCRBY b 100")
+	h.waitUntil("waiting input", func() bool { return handler.MeasureWaitingInput() > 0 })
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: selfID, Term: 2}) })
+	h.waitUntil("the adoption", func() bool { return isAdopted })
+	refusal := "-" + errUnconfirmedUsers.Error()
+	client.expectReplies(":1", refusal, refusal)
+	client.runScript("INCR b => :2")
+}
