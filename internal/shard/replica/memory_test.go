@@ -160,3 +160,13 @@ func TestLogForSlowFollowerRefusesNoWrite(t *testing.T) {
 	leader.ReclaimMemory([]MemoryLimit{{"/cgroup", 16 << 30, criticalSize}})
 	require.Zero(t, leader.core.GetReclaimableSize(leader.options.RetainedLogSize))
 }
+
+// journal/bugs/one-low-machine-stops-debits.md describes the bug. Remove this test with its row in docs/known-issues.md.
+func TestKnownIssueLowMemoryOfAMinorityStopsGrowth(t *testing.T) {
+	shard := startTestNodes(t, 5)
+	runShard(shard, 30*time.Second)
+	require.NoError(t, shard[0].CheckMachineMemory())
+	shard[4].setAvailableMemory(exhaustedSize)
+	runShard(shard, 15*time.Second)
+	require.ErrorContains(t, shard[0].CheckMachineMemory(), "node 5, a follower", "the correct result is nil")
+}
