@@ -16,7 +16,7 @@ const PipeliningGatewayName = "leasekv-gateway-pipelining"
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
 	"node-redis":          {ResendsSeparately: true, RoutesMultiSeparately: true},
-	"go-redis":            {SplitsAtClose: true, SplitsAtTimeout: true, RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true},
+	"go-redis":            {SplitsAtClose: true, SplitsAtTimeout: true, RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true, IgnoresLastWatchRedirect: true},
 	"rueidis":             {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
 	"redis-py":            {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
 	"ioredis":             {DemotesMasterLate: true, RoutesMultiSeparately: true},
@@ -87,7 +87,7 @@ var libraryNamesByHello = map[string]string{"hello": "go-redis", "HELLO": "rueid
 // inferLibrary omits the rules that would fail requests of other clients with the same HELLO, such as ioredis and redis-cli.
 func (c *connection) inferLibrary(helloSpelling []byte) {
 	library := libraries[libraryNamesByHello[string(helloSpelling)]]
-	library.SplitsAtTimeout, library.RoutesMultiSeparately = false, library.StopsReadingAtRefusedMulti
+	library.SplitsAtTimeout, library.IgnoresLastWatchRedirect, library.RoutesMultiSeparately = false, false, library.StopsReadingAtRefusedMulti
 	c.setLibrary(library, evidenceSpelling)
 }
 

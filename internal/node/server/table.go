@@ -81,6 +81,7 @@ type command struct {
 func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
 	execution.EstimateExtraCost = c.estimateExtraCost
+	execution.IsWatch = c.name == "revision"
 	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
 	switch {
 	case c.appendResult != nil:

@@ -134,7 +134,7 @@ func runWatch(c *connection, arguments [][]byte) error {
 			if isRetryableRefusal(reply) && (c.node == nil || c.node.server.slots.Contains(keySlot)) {
 				watches.addRefusedKeys(keys)
 			}
-			return append(output, reply...)
+			return c.appendWatchError(output, reply)
 		}
 		for _, key := range keys {
 			revision := revisions.PopElement().Bytes
@@ -152,6 +152,15 @@ func runWatch(c *connection, arguments [][]byte) error {
 		watches.pendingCount--
 	}
 	return err
+}
+
+// appendWatchError replaces the codes after which a library with IgnoresLastWatchRedirect would use up an attempt.
+func (c *connection) appendWatchError(output, reply []byte) []byte {
+	if c.node == nil || !c.node.GetLibrary().IgnoresLastWatchRedirect || !isRetryableRefusal(reply) || bytes.HasPrefix(reply, []byte("-MOVED ")) {
+		return append(output, reply...)
+	}
+	_, cause, _ := bytes.Cut(reply, []byte(" "))
+	return append(append(output, "-"+session.ApplicationRetryPrefix...), cause...)
 }
 
 // maxRefusedPrefixSize exceeds the size of the two longest headers and the name WATCH.

@@ -32,7 +32,7 @@ type Replica interface {
 
 // Host is what sessions need of their node apart from the replica. An address is "host:port", or empty for none.
 type Host interface {
-	// Now returns the monotonic time on which requests are held and refused. No lease depends on it.
+	// Now returns the monotonic time since the start, on which requests are held and refused. No lease depends on it.
 	Now() clock.Instant
 	// FindOtherLeader returns the address of the shard's leader, or its substitute, if it is known and is another node.
 	FindOtherLeader(route replica.Route) string

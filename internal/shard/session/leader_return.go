@@ -17,8 +17,8 @@ const redirectTransitTime = 250 * time.Millisecond
 type leaderHistory struct {
 	address   string
 	startTime clock.Instant
-	// hasPredecessor is false while address is the first leader that this process knows.
-	hasPredecessor bool
+	// previousAddress is empty while address is the first leader that this process knows.
+	previousAddress string
 	// endTimes is when each earlier leader was succeeded, if a slot map could still name it at startTime.
 	endTimes map[string]clock.Instant
 }
@@ -42,7 +42,7 @@ func ComputeMinLeaderAgeForReturn(nodeCount int) time.Duration {
 
 // GetLeaderAge returns the time since this node has succeeded another leader, or 0 if it does not lead or knows no predecessor.
 func (g *Group) GetLeaderAge() time.Duration {
-	if !g.isLeader() || !g.leaders.hasPredecessor {
+	if !g.isLeader() || g.leaders.previousAddress == "" {
 		return 0
 	}
 	return g.Host.Now().Sub(g.leaders.startTime)
@@ -63,7 +63,7 @@ func (g *Group) recordLeader() {
 	now := g.Host.Now()
 	maps.DeleteFunc(history.endTimes, func(_ string, endTime clock.Instant) bool { return now.Sub(endTime) >= computeMaxMapAge(g.NodeCount) })
 	history.endTimes[history.address] = now
-	history.address, history.startTime, history.hasPredecessor = address, now, history.address != ""
+	history.address, history.startTime, history.previousAddress = address, now, history.address
 }
 
 // mayHaveRedirected reports whether target has just regained the leadership, and may have redirected a request that is here now.

@@ -37,6 +37,9 @@ type Library struct {
 	RoutesMultiSeparately bool
 	// StopsReadingAtRefusedMulti is true if it can reuse the connection without having read the replies behind that error.
 	StopsReadingAtRefusedMulti bool
+	// IgnoresLastWatchRedirect is true if the library skips a transaction and reports success when the last attempt of its WATCH
+	// gets MOVED. Redirects must then form no cycle, and refusals use up no attempt (journal/bugs/go-redis-watch-skips-transaction.md).
+	IgnoresLastWatchRedirect bool
 }
 
 func (l Library) acceptsSelfRedirect() bool {

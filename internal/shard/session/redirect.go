@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -29,6 +30,9 @@ func (s *Session) redirectOrHold() bool {
 	timeout := g.RequestTimeout
 	target := g.Host.FindOtherLeader(route)
 	isPeerBetter := s.isPeerBetter(route)
+	if s.mustAvoidRedirectCycle() && route.IsLeaderSilent && route.ReportedLeader == raft.None && target == g.leaders.address {
+		target = "" // That leader may be cut off, and guess this node.
+	}
 	if target != "" || isPeerBetter {
 		target = s.keepPipelineTarget(target)
 	}
@@ -41,6 +45,8 @@ func (s *Session) redirectOrHold() bool {
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
 	case s.library.SplitsAtSelfRedirect && !r.command.IsKeyless && g.mayHaveRedirected(target):
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leadership of shard %d has just returned to %s", g.Shard, target))
+	case target != "" && s.mayBeLastWatchAttempt():
+		s.refuseHead(fmt.Sprintf("TRYAGAIN node %d has just started, and does not lead shard %d", g.ID, g.Shard))
 	case target != "" && !r.command.IsKeyless:
 		s.redirectHead(target)
 	case route.Substitute == g.ID && r.isWrite() && s.lastReadSequence > r.sequence:
@@ -61,7 +67,27 @@ func (s *Session) redirectOrHold() bool {
 // isPeerBetter reports whether any peer is more likely to answer the head request. The followers of an isolated
 // leader answer the reads that it cannot confirm.
 func (s *Session) isPeerBetter(route replica.Route) bool {
+	if s.mustAvoidRedirectCycle() {
+		// Only the last leader guesses, because slot maps name it. Until it is cut off, its followers may redirect to it.
+		return route.IsCutOff && s.group.leaders.address == s.group.Address
+	}
 	return route.IsCutOff || route.IsIsolated && route.Leader == s.group.ID && !s.queue.head.isWrite()
+}
+
+func (s *Session) mustAvoidRedirectCycle() bool {
+	return s.library.IgnoresLastWatchRedirect && s.queue.head.command.IsWatch
+}
+
+// reconnectTime bounds the time from the start of a node until go-redis, which probes it once a second, sends it requests again.
+const reconnectTime = 2 * time.Second
+
+// mayBeLastWatchAttempt reports whether the client may have spent the other attempts of the head request while this node was down.
+func (s *Session) mayBeLastWatchAttempt() bool {
+	if !s.mustAvoidRedirectCycle() || s.queue.head.arrivalTime.Sub(0) >= reconnectTime {
+		return false
+	}
+	_, hasLed := s.group.leaders.endTimes[s.group.Address]
+	return !hasLed
 }
 
 func (s *Session) redirectHead(address string) {
@@ -92,6 +118,10 @@ func (s *Session) redirectHead(address string) {
 func (s *Session) chooseGuess(now clock.Instant) string {
 	if now.Sub(s.guessTime) >= GuessDelay {
 		s.guessedAddress, s.guessTime = s.group.Host.GuessLeader(), now
+		// The previous leader may have missed its replacement, and guess this node.
+		if s.mustAvoidRedirectCycle() && s.guessedAddress == s.group.leaders.previousAddress {
+			s.guessedAddress = s.group.Host.GuessLeader()
+		}
 	}
 	return s.guessedAddress
 }

@@ -38,10 +38,13 @@ func (s *Session) failHead(message string) {
 	s.answerHead(s.AppendRefusal(*s.output, message))
 }
 
+// ApplicationRetryPrefix replaces the code of a refusal that the application must retry instead of its library.
+const ApplicationRetryPrefix = "UNCERTAIN send the request again: "
+
 // AppendRefusal appends the error message with a code that is safe for the client's library.
 func (s *Session) AppendRefusal(output []byte, message string) []byte {
 	if cause, isRetried := strings.CutPrefix(message, "TRYAGAIN "); isRetried && s.library.SharesConnectionAtRetry {
-		message = "UNCERTAIN send the request again: " + cause
+		message = ApplicationRetryPrefix + cause
 	}
 	return resp.AppendError(output, message)
 }
