@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
 	"github.com/bellhaven-pay/leasekv/internal/migrate/redissource"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 type importFlags struct {
@@ -138,12 +142,26 @@ func (f *importFlags) runImport(command *cobra.Command, argument string) error {
 		}
 	}
 	options.ClusterID, options.Incarnation = cluster.ID, cluster.Incarnation
+	options.IsClusterRestored = sync.OnceValues(func() (bool, error) { return isClusterRestored(ctx, cluster) })
 	options.BeginPhase, options.OnMismatch = f.report.beginPhase, f.report.printMismatch
 	result, err := migrate.RunImport(ctx, source, options)
 	if err != nil {
 		return err
 	}
 	return f.report.printResult(result, measureElapsed(startTime))
+}
+
+// isClusterRestored needs a response from shard 0, because the shards that a resize adds have no backup source.
+func isClusterRestored(ctx context.Context, cluster *topology.Cluster) (bool, error) {
+	status := adminclient.NewClient(cluster).GetClusterStatus(ctx)
+	if slices.ContainsFunc(status.ListHistories(), func(history raft.History) bool { return history.BackupSource != 0 }) {
+		return true, nil
+	}
+	status.Shards = status.Shards[:1]
+	if !slices.ContainsFunc(status.ListHistories(), func(history raft.History) bool { return history.Origin == cluster.Incarnation }) {
+		return false, errors.New("no node of shard 0 with data responds on its admin port: see leasekv status")
+	}
+	return false, nil
 }
 
 // dialCluster starts from one node of each machine.

@@ -71,7 +71,7 @@ func (r *importReport) printResult(result migrate.Result, elapsed time.Duration)
 			"If none of them was deleted, repeat the command with --create-uncertain; --list-all lists them", result.UncertainCount))
 	}
 	if count := counts[migrate.OutcomeMissing] - result.UncertainCount; count > 0 {
-		err = errors.Join(err, fmt.Errorf("%d keys were deleted from the cluster or added to the source since the import began; to create them, delete %s and repeat the command", count, result.FormatStatePaths()))
+		err = errors.Join(err, fmt.Errorf("%d keys were deleted from the cluster, dropped by a restore or added to the source since the import began; to create them, delete %s and repeat the command", count, result.FormatStatePaths()))
 	}
 	return err
 }

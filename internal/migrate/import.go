@@ -30,12 +30,14 @@ const (
 	outcomeCount
 )
 
-// Options configures RunImport. Only Incarnation, ExpectedCount, IsDryRun and CreatesUncertain are optional.
+// Options configures RunImport. Only Incarnation, IsClusterRestored, ExpectedCount, IsDryRun and CreatesUncertain are optional.
 type Options struct {
 	Store          *client.Client
 	ClusterID      string
 	Incarnation    raft.HistoryID
 	StateDirectory string
+	// IsClusterRestored reports whether the cluster has loaded a backup. It is required with Incarnation.
+	IsClusterRestored func() (bool, error)
 	// ExpectedCount, unless 0, is the number of records that the source must have.
 	ExpectedCount int64
 	// IsDryRun checks and compares, but writes no key and no state file.

@@ -37,6 +37,8 @@ var allRecords = recordRange{RecordCount: math.MaxInt64}
 // again, because a missing key may have been written and deleted. The file therefore outlasts the import.
 type importState struct {
 	StartTime time.Time `json:"start_time"`
+	// Incarnation is that of the first run that knew one.
+	Incarnation raft.HistoryID `json:"incarnation,omitzero"`
 	// Next follows the records whose writes are acknowledged, or are listed in UncertainRanges.
 	Next Position `json:"next"`
 	// Submitted follows the records that may have been submitted. It is nil in the files of release 0.4.0.
@@ -91,6 +93,18 @@ func lockState(statePath string) (*os.File, error) {
 	return lock, nil
 }
 
+// isUnrelatedState reports whether state is of another incarnation, from which the cluster has no data because init has created it.
+func (r *importRun) isUnrelatedState(state *importState) (bool, error) {
+	if state == nil || state.Incarnation == 0 || r.Incarnation == 0 || state.Incarnation == r.Incarnation {
+		return false, nil
+	}
+	isRestored, err := r.IsClusterRestored()
+	if err != nil {
+		return false, fmt.Errorf("an earlier run imported into incarnation %v, and it is unknown whether %v was restored from that: %w", state.Incarnation, r.Incarnation, err)
+	}
+	return !isRestored, nil
+}
+
 // loadImportState sets r.state, and appends the files that earlier runs have written under other names to r.result.StatePaths.
 func (r *importRun) loadImportState(inventory Inventory) error {
 	// Earlier versions included the incarnation in the name, which adopt and restore change.
@@ -102,6 +116,16 @@ func (r *importRun) loadImportState(inventory Inventory) error {
 		var state *importState
 		if err := LoadState(path, &state); err != nil {
 			return err
+		}
+		if isUnrelated, err := r.isUnrelatedState(state); err != nil {
+			return err
+		} else if isUnrelated {
+			if path == paths[0] && !r.IsDryRun { // This run replaces the file, but its incarnation may still be in use.
+				if err := SaveState(r.getStatePath(state.Incarnation, inventory.Identity), state); err != nil {
+					return fmt.Errorf("--state-dir must be a writable directory: %w", err)
+				}
+			}
+			continue
 		}
 		if state != nil && !slices.Contains(r.result.StatePaths, path) {
 			r.result.StatePaths = append(r.result.StatePaths, path)
@@ -130,7 +154,7 @@ func (r *importRun) loadImportState(inventory Inventory) error {
 	if inventory.Location != "" && !slices.Contains(r.state.Locations, location) {
 		r.state.Locations = append(r.state.Locations, location)
 	}
-	r.state.PersistentCount = inventory.PersistentCount
+	r.state.Incarnation, r.state.PersistentCount = cmp.Or(r.state.Incarnation, r.Incarnation), inventory.PersistentCount
 	r.state.skipPendingRecords()
 	return nil
 }
@@ -152,6 +176,11 @@ func (r *importRun) loadLocationStates(location string) (persistentCount int64, 
 			return 0, err
 		}
 		if !slices.Contains(state.Locations, location) {
+			continue
+		}
+		if isUnrelated, err := r.isUnrelatedState(&state); err != nil {
+			return 0, err
+		} else if isUnrelated {
 			continue
 		}
 		r.result.StatePaths, persistentCount = append(r.result.StatePaths, path), max(persistentCount, state.PersistentCount)

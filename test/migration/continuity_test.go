@@ -19,16 +19,14 @@ import (
 
 // importWithFault calls injectFault just before the phase of that name.
 func (f *fixture) importWithFault(source migrate.Source, phaseName string, injectFault func()) error {
-	_, err := migrate.RunImport(f.t.Context(), source, migrate.Options{
-		Store: f.store, ClusterID: f.Topology.ID, StateDirectory: f.workDirectory, Timeout: testcluster.Timeout,
-		OnMismatch: func(migrate.Record, migrate.Outcome) {},
-		BeginPhase: func(name string, _ int64) func(int) {
-			if name == phaseName {
-				injectFault()
-			}
-			return func(int) {}
-		},
-	})
+	options := f.buildOptions(0)
+	options.BeginPhase = func(name string, _ int64) func(int) {
+		if name == phaseName {
+			injectFault()
+		}
+		return func(int) {}
+	}
+	_, err := migrate.RunImport(f.t.Context(), source, options)
 	return err
 }
 

@@ -1,15 +1,24 @@
 package migration_test
 
 import (
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/migrate"
+	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -140,6 +149,113 @@ func TestKnownIssueStateOfRelease040IsNotFoundAfterARestore(t *testing.T) {
 	r.writeLegacyState(formerIncarnation, "", 1)
 	r.executeCommand("DEL", r.deletedKey)
 	r.requireImport("created 1 keys", r.writeFile("cards.csv", r.content)) // The correct result is a missing key.
+}
+
+// replaceStateIncarnation makes the only state file that of another incarnation.
+func (f *fixture) replaceStateIncarnation(incarnation raft.HistoryID) {
+	var state map[string]any
+	require.NoError(f.t, migrate.LoadState(f.findStateFile(), &state))
+	require.Contains(f.t, state, "incarnation")
+	state["incarnation"] = incarnation
+	require.NoError(f.t, migrate.SaveState(f.findStateFile(), state))
+}
+
+func TestStateOfAnotherIncarnationAppliesOnlyAfterARestore(t *testing.T) {
+	const formerIncarnation = 1
+	cluster := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	testcluster.RequireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", backupDirectory)
+	importAndDeleteKey := func(f *fixture) (path string) {
+		path = f.writeFile("cards.csv", "card:1,100\n")
+		f.requireImport("created 1 keys", path)
+		require.EqualValues(t, 1, f.executeCommand("DEL", "card:1").Integer)
+		return path
+	}
+
+	path := importAndDeleteKey(cluster)
+	cluster.replaceStateIncarnation(formerIncarnation)
+	importAndDeleteKey(cluster)
+	cluster.requireImportFailure("keys were deleted from the cluster", path)
+	_, err := migrate.RunImport(t.Context(), openFile(t, path), cluster.buildOptions(formerIncarnation))
+	require.NoError(t, err)
+	require.Zero(t, cluster.countKeys(), "the former incarnation has lost its state")
+	cluster.requireImportFailure("keys were deleted from the cluster", path)
+
+	restored := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	testcluster.RequireSuccess(t, "restore", "--data-dir", string(restored.Directory), "--input", backupDirectory)
+	path = importAndDeleteKey(restored)
+	restored.replaceStateIncarnation(formerIncarnation)
+	restored.requireImportFailure("keys were deleted from the cluster", path)
+}
+
+func openFile(t *testing.T, path string) *csvfile.File {
+	source, err := csvfile.Open(path, csvfile.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { source.Close() })
+	return source
+}
+
+// lossyConnection fails its reads once it has sent a request for which isReplyLost returns true.
+type lossyConnection struct {
+	net.Conn
+	isReplyLost func(request []byte) bool
+	isBroken    atomic.Bool
+}
+
+func (c *lossyConnection) Write(data []byte) (int, error) {
+	if c.isReplyLost(data) {
+		c.isBroken.Store(true)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *lossyConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if c.isBroken.Load() {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return size, err
+}
+
+func TestKnownIssueResentWriteRecreatesADeletedKey(t *testing.T) {
+	const key = "card:1"
+	f := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	var isDeleted atomic.Bool
+	// Each attempt loses its reply, until a deletion before the next one finds the key.
+	isReplyLost := func(request []byte) bool {
+		if isDeleted.Load() || !bytes.Contains(request, []byte(key)) {
+			return false
+		}
+		if deletedCount, _ := f.store.Delete(t.Context(), key); deletedCount == 1 {
+			isDeleted.Store(true)
+		}
+		return !isDeleted.Load()
+	}
+	store, err := client.Dial(t.Context(), client.Options{Addresses: f.GetAddresses(), DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return &lossyConnection{Conn: connection, isReplyLost: isReplyLost}, nil
+	}})
+	require.NoError(t, err)
+	defer store.Close()
+	options := f.buildOptions(0)
+	options.Store = store
+	_, err = migrate.RunImport(t.Context(), openFile(t, f.writeFile("cards.csv", key+",100\n")), options)
+	require.NoError(t, err)
+	require.True(t, isDeleted.Load())
+	f.requireValue(key, "100") // The correct result is a missing key.
+}
+
+// buildOptions returns those of an import into a cluster that init has created.
+func (f *fixture) buildOptions(incarnation raft.HistoryID) migrate.Options {
+	return migrate.Options{
+		Store: f.store, ClusterID: f.Topology.ID, Incarnation: incarnation, StateDirectory: f.workDirectory, Timeout: testcluster.Timeout,
+		IsClusterRestored: func() (bool, error) { return false, nil },
+		OnMismatch:        func(migrate.Record, migrate.Outcome) {},
+		BeginPhase:        func(string, int64) func(int) { return func(int) {} },
+	}
 }
 
 func TestExpiryIsCompared(t *testing.T) {
