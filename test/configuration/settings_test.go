@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
@@ -133,4 +135,38 @@ func TestReadOnlyUserGetsNoSecretHashesAndChangesNothing(t *testing.T) {
 		actual, _ := sendRequest(http.MethodPost, path)
 		assert.Equal(t, http.StatusForbidden, actual, path)
 	}
+}
+
+func TestSettingsPlanStopsNoProcessWhileAMachineIsNeeded(t *testing.T) {
+	c := startCluster(t)
+	group := c.openStore().GetClient().GetGroupClient()
+	getInstanceID := func() string {
+		status, err := group.GetStatus(t.Context(), group.GetCluster().GetMachineNodes("m1")[0])
+		require.NoError(t, err)
+		return status.InstanceID
+	}
+	initialID := getInstanceID()
+	c.killMachines("m3")
+	command := testcluster.StartCommand(t, c.addFile([]string{"setting", "set", "request_id_retention=24h"})...)
+	testcluster.WaitForOutput(t, command, "waiting for a quorum without node")
+	require.Equal(t, initialID, getInstanceID())
+	c.startMachines("m3")
+	require.NoError(t, command.WaitForExit(testcluster.NewContext(t)), command.GetOutput())
+	assert.NotEqual(t, initialID, getInstanceID())
+}
+
+func TestSettingsPlanDefersAMachineThatDoesNotFetchTheDocument(t *testing.T) {
+	c := startCluster(t)
+	group := c.openStore().GetClient().GetGroupClient()
+	node := group.GetCluster().GetMachineNodes("m3")[0] // As the leader, it would have no reconciler.
+	require.NoError(t, supervisor.Directory(c.getPath("m3")).HoldNode(node.ID))
+	testcluster.WaitUntil(t, func() error { return killGroupNode(t.Context(), group, node) })
+	processID := c.supervisors["m3"].GetProcessID()
+	require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP))
+	resumeSupervisor := func() { assert.NoError(t, syscall.Kill(processID, syscall.SIGCONT)) }
+	defer resumeSupervisor()
+	c.waitForGroupLeader()
+	assert.Contains(t, c.requireSuccess("setting", "set", "memory_limit_mib=64"), "get the settings when they return")
+	resumeSupervisor()
+	c.waitForOutput(`1 +done`, "plan", "list")
 }

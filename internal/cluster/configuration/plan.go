@@ -56,7 +56,7 @@ type Plan struct {
 	EmptiedMachine string
 	// RefusesZoneRisk makes the reconciler cancel the plan before a step that has become unsafe since the zones have changed.
 	RefusesZoneRisk bool
-	// Machines restart in this order. The first FinishedMachineCount have done so. KindSettings lists its finished restarts.
+	// Machines restart in this order. The first FinishedMachineCount have done so. KindSettings appends each restart as it begins.
 	Machines             []string
 	FinishedMachineCount int
 	// GroupInstanceIDs are those of the group's processes that ran on the next machine when its restart began.

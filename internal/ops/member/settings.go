@@ -22,6 +22,8 @@ const (
 	deferredPollInterval = 2 * time.Second
 	// deferralDelay exceeds the stop of a node, whose restart a previous reconciler may have begun.
 	deferralDelay = 6 * time.Second
+	// pendingTimeout bounds the wait for a machine that responds, but cannot fetch the document, as in a one-way partition.
+	pendingTimeout = 2 * deferralDelay
 	// maxSettingsRestartCount permits a second restart, for a machine that was wiped after the first.
 	maxSettingsRestartCount = 2
 )
@@ -67,8 +69,8 @@ func fetchMachineSettings(ctx context.Context, client *adminclient.Client) map[s
 
 // settingsSurvey holds the machines that have a node without the shared settings.
 type settingsSurvey struct {
-	// The supervisors of pending have not passed the document on yet.
-	outdated, pending, silent []string
+	// The supervisors of pending have not passed the document on yet, and those of updating replace their gateways.
+	outdated, pending, updating, silent []string
 	// failed have gateways that do not start with the settings, and gatewayErr describes the last.
 	failed     []string
 	gatewayErr error
@@ -105,45 +107,71 @@ func (s *settingsSurvey) surveyGateway(ctx context.Context, client *adminclient.
 	switch status, _ := client.GetGatewayStatus(ctx, name); { // A firewall may admit the machines only to the admin ports.
 	case status == nil:
 	case status.IsUpdating:
-		s.pending = append(s.pending, name)
+		s.updating = append(s.updating, name)
 	case status.UpdateError != "":
 		s.failed, s.gatewayErr = append(s.failed, name), fmt.Errorf("the new gateway of machine %s %w: %s", name, errGatewayFailed, status.UpdateError)
 	}
 }
 
-// restartOutdatedMachines sets no restart marks, because the nodes' settings show the progress. It records each restart
-// in the plan, because that of the group's leader passes the plan to another reconciler.
+// restartOutdatedMachines sets no restart marks, because the nodes' settings show the progress.
 func (o *Operator) restartOutdatedMachines(ctx context.Context, run *reconciler.Run, names []string) error {
 	nodes, err := o.listRestartedNodes(names)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if len(slices.DeleteFunc(slices.Clone(run.GetPlan().Machines), func(other string) bool { return other != name })) >= maxSettingsRestartCount {
-			return fmt.Errorf("machine %s %w: compare its cluster file with leasekv setting list", name, errSettingsIgnored)
-		}
-		if err := o.restartMachine(ctx, name, adminapi.RestartMark{}, o.listGroupInstanceIDs(ctx, name)); err != nil {
-			return err
-		}
-		restarted := append(slices.Clone(run.GetPlan().Machines), name)
-		if err := run.UpdatePlan(ctx, func(_ *configuration.Document, plan *configuration.Plan) { plan.Machines = restarted }); err != nil {
+		if err := o.restartOutdatedMachine(ctx, run, name); err != nil {
 			return err
 		}
 	}
 	return o.finishRestart(ctx, nodes)
 }
 
+// restartOutdatedMachine stops no process until the shards can do without the machine. It records the start and the end
+// in the plan, because the restart of the group's leader passes the plan to another reconciler, which must not repeat that.
+func (o *Operator) restartOutdatedMachine(ctx context.Context, run *reconciler.Run, name string) error {
+	plan := run.GetPlan()
+	finished := plan.Machines[:min(plan.FinishedMachineCount, len(plan.Machines))]
+	if len(slices.DeleteFunc(slices.Clone(finished), func(other string) bool { return other != name })) >= maxSettingsRestartCount {
+		return fmt.Errorf("machine %s %w: compare its cluster file with leasekv setting list", name, errSettingsIgnored)
+	}
+	if err := o.waitUntilDispensable(ctx, name); err != nil {
+		return err
+	}
+	machines, instanceIDs := slices.Concat(finished, []string{name}), plan.GroupInstanceIDs
+	recordProgress := func(finishedCount int, instanceIDs []string) error {
+		return run.UpdatePlan(ctx, func(_ *configuration.Document, stored *configuration.Plan) {
+			stored.Machines, stored.FinishedMachineCount, stored.GroupInstanceIDs = machines, finishedCount, instanceIDs
+		})
+	}
+	if !slices.Equal(machines, plan.Machines) {
+		instanceIDs = o.listGroupInstanceIDs(ctx, name)
+		if err := recordProgress(len(finished), instanceIDs); err != nil {
+			return err
+		}
+	}
+	if err := o.restartMachine(ctx, name, adminapi.RestartMark{}, instanceIDs); err != nil {
+		return err
+	}
+	return recordProgress(len(machines), nil)
+}
+
 // executeSettings returns once every node runs with the shared settings, or the plan is cancelled.
 func executeSettings(ctx context.Context, run *reconciler.Run) error {
 	planContext, cancel := run.CancelWhen(ctx, func(document *configuration.Document) bool { return run.FindPlan(document).IsCancelled })
 	defer cancel()
-	progressTime := time.Now()
+	progressTime, pendingStartTime := time.Now(), time.Now()
 	for machines := run.GetClient().GetCluster().GetMachineNames(); len(machines) > 0 && planContext.Err() == nil; {
 		s := surveySettings(planContext, run.GetClient(), machines)
-		machines = slices.Concat(s.outdated, s.pending, s.failed, s.silent)
+		if len(s.pending) == 0 {
+			pendingStartTime = time.Now()
+		} else if time.Since(pendingStartTime) >= pendingTimeout {
+			s.silent, s.pending = append(s.silent, s.pending...), nil
+		}
+		machines = slices.Concat(s.outdated, s.pending, s.updating, s.failed, s.silent)
 		var err error
 		switch o := newPlanOperator(ctx, run, run.GetClient()); {
-		case len(s.pending) > 0:
+		case len(s.pending)+len(s.updating) > 0:
 			clock.SleepUntilDone(planContext, settingsPollInterval)
 		case len(s.outdated) > 0:
 			_ = run.UpdatePlan(planContext, func(_ *configuration.Document, plan *configuration.Plan) { // It affects only the display.
