@@ -182,10 +182,15 @@ func discoverMachines(ctx context.Context, cluster *topology.Cluster) *topology.
 func querySecurityRows(ctx context.Context, client *adminclient.Client, directory security.Directory) (map[securityRow]int, error) {
 	var mutex sync.Mutex
 	nodeCounts := map[securityRow]int{}
+	sharedDigest, ownDigest := findEquivalentUsers(ctx, client, directory)
 	err := adminclient.ForEachNode(client.GetCluster().Nodes, func(node topology.Node) error {
 		status, err := client.GetSecurityStatus(ctx, node)
 		if err == nil {
-			row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}
+			compared := status
+			if compared.Users == sharedDigest {
+				compared.Users = ownDigest
+			}
+			row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, compared)}
 			mutex.Lock()
 			defer mutex.Unlock()
 			nodeCounts[row]++
@@ -193,6 +198,20 @@ func querySecurityRows(ctx context.Context, client *adminclient.Client, director
 		return err
 	})
 	return nodeCounts, err
+}
+
+// findEquivalentUsers returns empty digests unless the cluster's users differ from those of directory only in their revision, as after a restore.
+func findEquivalentUsers(ctx context.Context, client *adminclient.Client, directory security.Directory) (sharedDigest, ownDigest string) {
+	own, _ := directory.ReadUsers() // DescribeDifference reports an invalid file.
+	if own.GetRevision() == 0 {
+		return "", ""
+	}
+	if client, _ = client.DiscoverClient(ctx); client.GetDocument() != nil { // The caller reports the nodes that do not respond.
+		if shared := security.SelectUsers(nil, client.GetDocument().Users); own.HasEqualAccess(shared) {
+			return shared.ComputeDigest(), own.ComputeDigest()
+		}
+	}
+	return "", ""
 }
 
 func printSecurityTable(output io.Writer, nodeCounts map[securityRow]int) error {

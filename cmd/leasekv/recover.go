@@ -114,11 +114,16 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 
 // recoverShards fails with groupErr only if no shard needs recovery. store is nil without a configuration group.
 func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, store *adminclient.DocumentStore, groupErr error) (wasNeeded bool, err error) {
-	reported := client.GetCluster()
+	initialClient, reported := client, client.GetCluster()
 	if client = client.WithPeerLayouts(ctx); r.options.StartsEmpty {
 		client = backup.AwaitPeerLayouts(ctx, client)
 	}
 	plans, err := backup.PlanRecovery(ctx, client, r.configured, r.shards, r.options)
+	if err == nil && store == nil { // The nodes on which the plans rest may have started after this command.
+		if discovered, _ := initialClient.DiscoverClient(ctx); discovered.GetDocument() != nil {
+			return false, r.recoverCluster(ctx, discovered)
+		}
+	}
 	if err == nil && r.isForced {
 		plans, err = backup.StartMissingVoters(ctx, client, r.configured, reported, plans)
 	}

@@ -125,17 +125,35 @@ func (r *restoredConfiguration) restoreUsers(ctx context.Context, client *adminc
 	if err != nil {
 		return nil, err
 	}
-	present, _ := adminapi.GetSecurityDirectory(client.GetCluster()).ReadUsers() // The operator may have no users file.
+	directory := adminapi.GetSecurityDirectory(client.GetCluster())
+	own, _ := directory.ReadUsers() // The operator may have no users file.
+	present := own
 	if store != nil {
 		present, _ = security.ParseUsers([]byte(store.GetClient().GetDocument().Users))
 	}
-	restored := security.SelectUsers(present, r.users)
-	if restored != present && restored.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) != security.RoleAdmin {
+	presentRevision := present.GetRevision()
+	if own.GetRevision() > 0 && own.HasEqualAccess(present) { // An interrupted restore may have stored them with a later revision.
+		presentRevision = own.GetRevision()
+	}
+	restored := security.SelectUsers(nil, r.users)
+	switch {
+	case restored == nil:
+		restored = present
+	case restored.GetRevision() < presentRevision:
+		if !restored.HasEqualAccess(present) {
+			r.command.PrintErrln("not restoring the users, because those of your users.toml or of the cluster are newer")
+		}
+		restored = present
+	case restored.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) != security.RoleAdmin:
 		r.command.PrintErrf("not restoring the users, because they lack the admin %q with your secret\n", operator.User)
 		restored = present
 	}
 	if restored != present && store != nil {
-		if _, err := editClusterUsers(ctx, r.command, store.GetClient(), func(users *security.Users) error {
+		// The file keeps the backup's revision. With the cluster's, which is the present time, it would outrank every later backup.
+		if err := directory.SaveUsersUnlessOlder(restored, 0); err != nil {
+			return nil, err
+		}
+		if _, _, err := editClusterUsers(ctx, r.command, store.GetClient(), func(users *security.Users) error {
 			*users = *restored
 			return nil
 		}); err != nil {

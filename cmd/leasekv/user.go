@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,7 +13,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
-	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 func newUserCommand() *cobra.Command {
@@ -67,10 +64,7 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 		var outdatedMachines, unreachableMachines []string
 		var isUnconfirmed bool
 		if client != nil {
-			err = keepSecretOnFailure(secretFile, func() (err error) {
-				outdatedMachines, err = editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
-				return err
-			})
+			outdatedMachines, err = editUsersAndFiles(command, client, edit(directory, arguments[0], role))
 			outdatedMachines, unreachableMachines = client.SelectAuthenticatingMachines(command.Context(), outdatedMachines)
 		} else {
 			isUnconfirmed, err = editUsersFile(command, cluster, edit(directory, arguments[0], role))
@@ -80,8 +74,8 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 		case writesSecret: // Each other edit can withdraw access.
 			printWrittenFiles(command, secretFile)
 		case isUnconfirmed:
-			return fmt.Errorf("user %q keeps its previous access if the cluster has a configuration group: repeat the command once a node responds, "+
-				"or with --offline on a host that has a machine's certificate", arguments[0])
+			return fmt.Errorf("user %q keeps its previous access until the machines have this users.toml, which they ignore if the cluster stores users: "+
+				"copy it to them, and check with leasekv user list once a node responds", arguments[0])
 		case len(outdatedMachines) > 0:
 			return fmt.Errorf("the change is stored, but user %q may keep its previous access on the unconfirmed machines (%s): make sure that they are stopped, or reconnect them",
 				arguments[0], strings.Join(outdatedMachines, ", "))
@@ -96,52 +90,58 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 	})
 }
 
-// findAdoptedCluster returns nil if only the users file counts.
+// findAdoptedCluster returns nil if only the users file counts. After init, the nodes must confirm that.
 func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adminclient.Client, error) {
 	if isOffline, _ := command.Flags().GetBool("offline"); isOffline {
 		return nil, nil
 	}
-	client, err := adminclient.NewClient(cluster).DiscoverClient(command.Context())
-	own, ownErr := adminapi.GetSecurityDirectory(cluster).ReadUsers()
-	switch {
-	case err != nil && ownErr == nil && own.IsShared():
-		return nil, fmt.Errorf("%w\nthe users are stored in the cluster; to use only this host's file, add --offline", err)
-	case err != nil && cluster.Incarnation != 0:
-		command.PrintErrln("no node accepts this command, so it uses only this host's users.toml")
-	case client.GetDocument() != nil:
+	client, err := adminclient.NewClient(cluster).DiscoverInitializedClient(command.Context())
+	if err == nil && client.GetDocument() != nil {
 		return client, nil
+	}
+	if err == nil && cluster.Incarnation != 0 && !client.IsUnadopted(command.Context()) {
+		err = errors.New("no node has returned the configuration document, and no majority confirms that the cluster has none")
+	}
+	own, _ := adminapi.GetSecurityDirectory(cluster).ReadUsers() // This host needs no users file.
+	if err != nil && (cluster.Incarnation != 0 || own.GetRevision() > 0) {
+		return nil, fmt.Errorf("%w\nnothing was changed, so each user keeps its previous access: repeat the command once the nodes respond; "+
+			"to use only this host's file, add --offline", err)
 	}
 	return nil, nil
 }
 
-// keepSecretOnFailure puts the previous secret back if change fails, because the cluster may not know the new one.
-func keepSecretOnFailure(secretFile string, change func() error) error {
-	previous, readErr := os.ReadFile(secretFile)
-	err := change()
-	current, _ := os.ReadFile(secretFile)
-	if err == nil || readErr != nil || bytes.Equal(current, previous) {
-		return err
-	}
-	unconfirmedFile := secretFile + ".unconfirmed"
-	return errors.Join(err, fmt.Errorf("if leasekv user list shows the change, the new secret is in %s", unconfirmedFile),
-		vfs.ReplaceFile(unconfirmedFile, current, 0o600), vfs.ReplaceFile(secretFile, previous, 0o600))
-}
-
-func editClusterUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, edit security.UserEdit) (outdatedMachines []string, err error) {
+// editUsersAndFiles replaces a secret file only once the cluster has stored its hash. It first does so for an interrupted command.
+func editUsersAndFiles(command *cobra.Command, client *adminclient.Client, edit security.UserEdit) (outdatedMachines []string, err error) {
 	directory := adminapi.GetSecurityDirectory(client.GetCluster())
 	previous, _ := directory.ReadUsers() // This host needs no users file.
-	users, outdatedMachines, err := client.EditUsers(ctx, edit)
+	users, outdatedMachines, err := editClusterUsers(command.Context(), command, client, func(users *security.Users) error {
+		paths, err := directory.InstallSecrets(users)
+		if printWrittenFiles(command, paths...); err != nil {
+			return err
+		}
+		return edit(users)
+	})
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintln(command.OutOrStdout(), "stored the users in the cluster")
-	if len(outdatedMachines) > 0 {
-		fmt.Fprintf(command.OutOrStdout(), "the machines that have not confirmed them (%s) get them when they return\n", strings.Join(outdatedMachines, ", "))
+	if _, err := directory.InstallSecrets(users); err != nil {
+		return outdatedMachines, fmt.Errorf("the change is stored, and the next user command on this host writes its secret: %w", err)
 	}
 	if err = directory.SaveUsersUnlessOlder(users, previous.GetRevision()); err == nil {
 		printWrittenFiles(command, directory.GetUsersFile())
 	}
 	return outdatedMachines, err
+}
+
+func editClusterUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, edit security.UserEdit) (users *security.Users, outdatedMachines []string, err error) {
+	if users, outdatedMachines, err = client.EditUsers(ctx, edit); err != nil {
+		return nil, nil, err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "stored the users in the cluster")
+	if len(outdatedMachines) > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "the machines that have not confirmed them (%s) get them when they return\n", strings.Join(outdatedMachines, ", "))
+	}
+	return users, outdatedMachines, nil
 }
 
 func newUserListCommand() *cobra.Command {

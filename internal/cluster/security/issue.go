@@ -100,6 +100,9 @@ func (d Directory) initializeDirectory(clusterID string) (paths []string, err er
 		if err := d.addUser(users, DefaultUser, RoleAdmin); err != nil {
 			return nil, err
 		}
+		if _, err := d.installSecrets(users); err != nil {
+			return nil, err
+		}
 		if err := d.writeUsers(users); err != nil {
 			return nil, err
 		}

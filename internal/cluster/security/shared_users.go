@@ -1,6 +1,9 @@
 package security
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // SetSharedUsers passes the users of the configuration document to WatchFiles. They apply unless the
 // machine's own file is newer. It is safe on any goroutine.
@@ -67,6 +70,11 @@ func (u *Users) GetRevision() uint64 {
 
 // AdvanceRevision makes u newer than its earlier versions. It follows the wall clock, to exceed those of other hosts too.
 func (u *Users) AdvanceRevision() { u.revision = max(u.revision+1, uint64(time.Now().UnixMilli())) }
+
+// HasEqualAccess reports whether u and other, which may be nil, differ at most in their revisions.
+func (u *Users) HasEqualAccess(other *Users) bool {
+	return other != nil && bytes.Equal(u.Format(), (&Users{byName: other.byName, revision: u.revision}).Format())
+}
 
 // ComputeDigest returns the Status.Users of a process that uses u.
 func (u *Users) ComputeDigest() string { return formatDigest(u.Format()) }

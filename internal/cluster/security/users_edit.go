@@ -1,7 +1,6 @@
 package security
 
 import (
-	"crypto/rand"
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -23,7 +22,7 @@ func (d Directory) AddUser(name string, role Role) error {
 	return d.EditUsers(d.NewUserAddition(name, role))
 }
 
-// NewUserAddition creates a user, and writes its generated secret to GetSecretFile(name).
+// NewUserAddition creates a user, and stages its generated secret for InstallSecrets.
 func (d Directory) NewUserAddition(name string, role Role) UserEdit {
 	return func(users *Users) error { return d.addUser(users, name, role) }
 }
@@ -56,7 +55,7 @@ func NewRulesChange(name string, rules *Rules) UserEdit {
 	})
 }
 
-// NewSecretRotation writes a new secret to GetSecretFile(name). The previous one is valid until NewSecretRevocation.
+// NewSecretRotation stages a new secret for InstallSecrets. The previous one is valid until NewSecretRevocation.
 func (d Directory) NewSecretRotation(name string) UserEdit {
 	return newUserChange(name, func(user *User) error {
 		if len(user.SecretHashes) == maxSecretCount {
@@ -120,10 +119,13 @@ func (d Directory) SaveUsersUnlessOlder(users *Users, replaced uint64) error {
 	})
 }
 
-// EditUsers applies edit to the users file.
+// EditUsers applies edit to the users file, and installs the staged secrets of the file before and after that.
 func (d Directory) EditUsers(edit UserEdit) error {
 	return d.runLocked(func() error {
 		users, err := d.ReadUsers()
+		if err == nil {
+			_, err = d.installSecrets(users)
+		}
 		if err != nil {
 			return err
 		}
@@ -133,7 +135,10 @@ func (d Directory) EditUsers(edit UserEdit) error {
 		if users.IsShared() {
 			users.AdvanceRevision()
 		}
-		return d.writeUsers(users)
+		if err = d.writeUsers(users); err == nil {
+			_, err = d.installSecrets(users)
+		}
+		return err
 	})
 }
 
@@ -142,9 +147,4 @@ func (d Directory) writeUsers(users *Users) error {
 		return err
 	}
 	return vfs.ReplaceFile(d.GetUsersFile(), users.Format(), privateFileMode)
-}
-
-func (d Directory) generateSecret(name string) (SecretHash, error) {
-	secret := rand.Text()
-	return HashSecret([]byte(secret)), vfs.ReplaceFile(d.GetSecretFile(name), []byte(secret+"\n"), privateFileMode)
 }

@@ -75,7 +75,7 @@ func NewOperator(ctx context.Context, client *adminclient.Client, options Option
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	discovered, err := client.DiscoverClient(ctx)
+	discovered, err := client.DiscoverInitializedClient(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,75 @@
+package configuration
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+)
+
+func TestCommandsChangeNothingWhileTheConfigurationIsUnknown(t *testing.T) {
+	c, seeds := startClusterWithUsers(t, "former")
+	readFiles := func() map[string]string {
+		contents := map[string]string{}
+		for _, path := range c.listPaths("operator/security/*") {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			contents[path] = string(content)
+		}
+		return contents
+	}
+	expectedFiles := readFiles()
+	requireRefusals := func(cause string) {
+		for _, command := range []string{
+			"user rotate admin", "user remove former", "user add later read-only", "user set-role former read-only", "user set-rules former --allow=@read",
+			"user revoke-previous former", "user list", "restart --all", "drain m1", "member list",
+		} {
+			require.Contains(t, c.requireFailure(strings.Fields(command)...), cause, command)
+			require.Equal(t, expectedFiles, readFiles(), command)
+		}
+	}
+	c.killMachines(firstMachines...)
+	requireRefusals("no node in the cluster file responds")
+	c.removePath("", "m3")
+	c.startMachines("m3")
+	requireRefusals("only nodes without data respond")
+
+	c.startMachines("m1", "m2")
+	c.waitForOutput("stored the users", "user", "remove", "former")
+	c.waitForReply("WRONGPASS", seeds[2], "former", "PING")
+}
+
+func TestRevocationInstallsTheSecretOfAnInterruptedRotation(t *testing.T) {
+	c, seeds := startClusterWithUsers(t)
+	c.copyFile("operator/security/admin.secret", "operator/security/previous.secret")
+	directory := security.Directory(c.getPath("operator/security"))
+	// This is the command up to the point at which the cluster has stored the change.
+	_, _, err := c.getClient().EditUsers(t.Context(), directory.NewSecretRotation("admin"))
+	require.NoError(t, err)
+	assert.Contains(t, c.requireSuccess("user", "revoke-previous", "admin"), "wrote "+directory.GetSecretFile("admin"))
+	c.waitForReply("PONG", seeds[0], "admin", "PING")
+	c.copyFile("operator/security/previous.secret", "operator/security/admin.secret")
+	c.waitForReply("WRONGPASS", seeds[0], "admin", "PING")
+}
+
+func TestEachRestoreTakesTheNewestUsersOfTheBackups(t *testing.T) {
+	c, seeds := startClusterWithUsers(t)
+	c.requireSuccess("user", "add", "former", "read-write")
+	c.requireSuccess("backup", "--output", c.getPath("older"))
+	c.requireSuccess("user", "remove", "former")
+	c.requireSuccess("backup", "--output", c.getPath("newer"))
+	c.copyFile("application/users.toml", "operator/security/users.toml")
+	for index, step := range []struct{ backupName, expectedReply string }{{"older", "PONG"}, {"newer", "WRONGPASS"}, {"older", "WRONGPASS"}} {
+		c.removePath("", firstMachines...)
+		c.copyFile("operator/cluster.toml", "first/cluster.toml")
+		c.startMachines(firstMachines...)
+		output := c.requireSuccess("restore", "--input", c.getPath(step.backupName))
+		require.Equal(t, index == 2, strings.Contains(output, "not restoring the users"), output)
+		c.waitForReply(step.expectedReply, seeds[0], "former", "PING")
+		c.requireSuccess("certs", "status")
+	}
+}
