@@ -41,21 +41,55 @@ func electWinnerOnNarrowLinks(seed uint64, delay time.Duration) *Violation {
 	})
 }
 
+// electAdaptiveWinnerOnNarrowLinks interrupts a leader with short adaptive promises. Each link of the next in rank needs delay for 1,000 bytes.
+func electAdaptiveWinnerOnNarrowLinks(seed uint64, delay time.Duration) *Violation {
+	timing := fixedTiming
+	timing.MinElectionTimeout, timing.HeartbeatInterval = 100*time.Millisecond, time.Second/130
+	c := newCluster(seed, settings{
+		NodeCount: 3, PreferredLeader: 3, RebalanceDelay: 3 * time.Second, RequestTimeout: 150 * time.Millisecond, Timing: timing,
+		LinkLatency: 250 * time.Microsecond, DiskLatency: 120 * time.Microsecond, Jitter: 0.1,
+		SegmentSize: 32 << 10, SnapshotLogSize: 4 << 20, RetainedLogSize: 1, SnapshotChunkSize: 1,
+	}, Options{})
+	defer c.closeNodes()
+	return c.catchViolation(func() {
+		c.initializeShard()
+		c.checkConvergence()
+		c.runFor(c.scaleTimeout(2))
+		leader := c.findLeader()
+		slow := c.nodes[leader.process.replica.ListSuccessors()[0]-1]
+		c.forEachLink(func(from, to *node, route *link) {
+			if from == slow || to == slow {
+				route.byteDuration, route.maxQueueDelay = delay/1000, delay
+			}
+		})
+		duration := c.random.drawUniform(c.scaleTimeout(0.65), c.scaleTimeout(0.8))
+		c.partitionSide([]*node{leader}, duration)
+		c.runFor(duration)
+		c.checkServiceResumes(map[*node]time.Duration{slow: delay})
+	})
+}
+
 // journal/bugs/winner-on-narrow-links-delays-writes.md
 func TestKnownIssueWinnerOnVeryNarrowLinksResumesLate(t *testing.T) {
 	t.Parallel()
-	countLateRuns := func(delay time.Duration) (lateCount int) {
-		for seed := range uint64(40) {
-			if violation := electWinnerOnNarrowLinks(seed, delay); violation != nil {
-				require.Contains(t, violation.Detail, "a healthy majority has been connected")
-				lateCount++
+	for name, electWinner := range map[string]func(uint64, time.Duration) *Violation{
+		"fixed timeout": electWinnerOnNarrowLinks, "adaptive promises": electAdaptiveWinnerOnNarrowLinks,
+	} {
+		t.Run(name, func(t *testing.T) {
+			countLateRuns := func(delay time.Duration) (lateCount int) {
+				for seed := range uint64(40) {
+					if violation := electWinner(seed, delay); violation != nil {
+						require.Contains(t, violation.Detail, "a healthy majority has been connected")
+						lateCount++
+					}
+				}
+				t.Logf("%d late runs with %v for 1,000 bytes", lateCount, delay)
+				return lateCount
 			}
-		}
-		t.Logf("%d late runs with %v for 1,000 bytes", lateCount, delay)
-		return lateCount
+			require.Zero(t, countLateRuns(10*time.Millisecond), "at 100 KB/s")
+			require.Positive(t, countLateRuns(160*time.Millisecond), "at 6 KB/s")
+		})
 	}
-	require.Zero(t, countLateRuns(10*time.Millisecond), "at 100 KB/s")
-	require.Positive(t, countLateRuns(160*time.Millisecond), "at 6 KB/s")
 }
 
 // journal/bugs/restart-wait-delays-lease.md
@@ -201,27 +235,6 @@ func TestKnownIssueOnsetOfLagInterruptsTheLeaseOfTheFastProfile(t *testing.T) {
 			c.lagAllNodes(reportedLoopLag)
 			hasLostLease := c.runUntil(2500*time.Millisecond, func() bool { return !leader.isServing() })
 			require.Equal(t, timing.IsAdaptive(), hasLostLease, "seed %d", c.seed)
-		})
-	}
-}
-
-// A change of any message changes what a seed does, so one that passes proves no fix, and is skipped. A sweep finds others.
-func TestKnownIssueRareSeedsMissATimeLimit(t *testing.T) {
-	t.Parallel()
-	for name, run := range map[string]struct {
-		seed    uint64
-		options Options
-	}{
-		"winner with slow and narrow links": {1000090573743, Options{}},
-		// journal/bugs/load-guard-after-partition.md
-		"slow winner after a partition": {2000002073573, defaultOptions},
-	} {
-		t.Run(name, func(t *testing.T) {
-			violation := Run(run.seed, run.options).Violation
-			if violation == nil {
-				t.Skipf("seed %d no longer reaches the trigger", run.seed)
-			}
-			require.Equal(t, CheckLiveness, violation.Check, "%v", violation)
 		})
 	}
 }

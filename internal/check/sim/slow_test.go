@@ -98,6 +98,41 @@ func TestLoadThatSlowsEveryLeaderCausesFewHandovers(t *testing.T) {
 	})
 }
 
+// Neither predecessor is overloaded when its term ends, so neither may leave a load guard to its successor.
+func TestSlowWinnerHandsOverUnlessItsPredecessorWasOverloaded(t *testing.T) {
+	for name, endTerm := range map[string]func(c *cluster, leader *node){
+		"recovered predecessor": func(c *cluster, leader *node) {
+			const slowDuration, fastDuration = 1500 * time.Millisecond, 4 * time.Second
+			leader.slowDownFor(slowdown{linkDelay: 200 * time.Millisecond}, slowDuration)
+			c.runFor(slowDuration + fastDuration)
+			c.partitionSide([]*node{leader}, never)
+		},
+		"predecessor without input": func(c *cluster, leader *node) {
+			c.cutLinks(never, func(_, to *node) bool { return to == leader })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachShardWithTiming(t, fixedTiming, func(c *cluster, leader *node) {
+				findSuccessor := func(predecessor *node) (successor *node) {
+					c.runUntil(maxSlowLeaderDuration, func() bool {
+						successor = c.findLeader()
+						return successor != nil && successor != predecessor
+					})
+					require.NotNil(t, successor, "seed %d", c.seed)
+					require.NotEqual(t, predecessor.id, successor.id, "seed %d", c.seed)
+					return successor
+				}
+				c.setRanking(raft.None)
+				endTerm(c, leader)
+				winner := findSuccessor(leader)
+				c.healLinks()
+				winner.slowDownFor(slowdown{linkDelay: 40 * time.Millisecond}, never)
+				findSuccessor(winner)
+			})
+		})
+	}
+}
+
 func TestTransferSucceedsOnShardThatIsSlowEverywhere(t *testing.T) {
 	forEachSlowdown(t, func(t *testing.T, fault slowdown) {
 		forEachFastShard(t, func(c *cluster, leader *node) {

@@ -109,11 +109,16 @@ func (p *Policy) selectLatencyRequest() raft.LatencyRequest {
 	own := p.latencies.own
 	pausedTime, _ := p.latencies.pauses.measureTimeAbove(minSlowLatency)
 	slowTime := max(own.measureTimeAbove(minSlowLatency), p.latencies.ownRoundTrips.measureTimeAbove(minSlowLatency), pausedTime)
+	latency := max(own.computeMean(), 1)
+	if p.core.GetOutage().IsIsolated {
+		// No load explains a round that gets no response, so the successor's loadGuard must not inherit it.
+		latency = 1
+	}
 	switch target := p.getReturnTarget(); {
 	case slowTime >= reportRequestDelay:
-		return raft.LatencyRequest{LeaderLatency: max(own.computeMean(), 1)}
+		return raft.LatencyRequest{LeaderLatency: latency}
 	case target != p.options.ID && target != raft.None && p.options.RebalanceDelay > 0:
-		return raft.LatencyRequest{LeaderLatency: max(own.computeMean(), 1), Follower: target}
+		return raft.LatencyRequest{LeaderLatency: latency, Follower: target}
 	}
 	return raft.LatencyRequest{}
 }

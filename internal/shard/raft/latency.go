@@ -66,9 +66,9 @@ type LatencyRequest struct {
 // RequestLatencies replaces the request of this node, which must lead.
 func (c *Core) RequestLatencies(request LatencyRequest) { c.leader.latency.request = request }
 
-// GetLeaderLatency returns the LeaderLatency of the last request that this node received, and its arrival time.
+// GetLeaderLatency returns the LeaderLatency in the last append that this node received, or 0 if that had no request, and its arrival time.
 func (c *Core) GetLeaderLatency() (time.Duration, clock.Instant) {
-	return c.ping.leaderLatency, c.ping.requestTime
+	return c.ping.leaderLatency, c.ping.appendTime
 }
 
 // ReportDiskProgress reports that the disk has completed an operation that the write in flight was
@@ -136,9 +136,8 @@ func (l *leaderState) recordFollowerLatency(follower *progress, response *Append
 
 // pingState is a follower's measurement of its round trip to a majority.
 type pingState struct {
-	// leaderLatency and requestTime describe the last append that asked for the latency.
+	// leaderLatency is the Latency of the last append.
 	leaderLatency time.Duration
-	requestTime   clock.Instant
 	// appendTime is the arrival of the last append, which had appendTerm. Until reportUntil, this node reports without a request.
 	appendTime, reportUntil clock.Instant
 	appendTerm              Term
@@ -166,9 +165,7 @@ func (c *Core) acceptLatencyRequest(message *Message) {
 	if timing.IsAdaptive() && state.appendTerm == message.Term && c.now.Raw.Sub(state.appendTime) > timing.HeartbeatInterval+timing.MinElectionTimeout/lateAppendDivisor {
 		state.reportUntil = c.now.Raw.Add(pingInterval)
 	}
-	if state.appendTime, state.appendTerm = c.now.Raw, message.Term; message.Append.Latency != 0 {
-		state.leaderLatency, state.requestTime = message.Append.Latency, c.now.Raw
-	}
+	state.appendTime, state.appendTerm, state.leaderLatency = c.now.Raw, message.Term, message.Append.Latency
 	c.setLatencyRequested(message.Append.Latency != 0 || c.now.Raw < state.reportUntil)
 }
 
