@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -41,7 +42,9 @@ func (d Directory) CreateObject(_ context.Context, name string, input io.Reader,
 		return err
 	}
 	// Unlike a rename, a link does not replace an existing file.
-	return errors.Join(os.Link(file.Name(), path), vfs.SyncDirectory(filepath.Dir(path)))
+	linkErr := os.Link(file.Name(), path)
+	// A failed sync must hide fs.ErrExist, which a caller that repeats a creation takes as success.
+	return cmp.Or(vfs.SyncDirectory(filepath.Dir(path)), linkErr)
 }
 
 // removeAbandonedFiles ignores errors, because the next call tries again.
