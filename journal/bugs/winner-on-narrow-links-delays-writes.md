@@ -19,3 +19,6 @@ Sending vote requests half or a quarter as often was tried first, and raised the
 In both, the winner must first copy earlier entries to followers that rejected its append. Its probes are too small to reveal the narrow links before the election.
 The forced fault above did not reproduce this in 2,400 runs from 2.9 to 5.9 KB/s, and no further fix was tried.
 In seed 172409797 a slow leader handed over to a node with links of 3.1 KB/s, which had no lease 3 E after its election. The seeds are those of 0.3.0. `TestKnownIssueWinnerOnVeryNarrowLinksResumesLate` forces the fault with narrow links from the winner to two followers that lack entries.
+
+Seed 1000090573743 at ecb21156 has the same effect with adaptive promises from 100 ms: the winner's links carry 9.7 KB/s, it has a lease in time, and its writes exceed a `request_timeout` of 150 ms.
+A test ran that seed, and skipped it if it passed, so any change of a message could end the check unnoticed. A second scenario of the test above replaces it, and fails if no run is late.
