@@ -29,9 +29,6 @@ type network struct {
 	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
 	batchReporter   *batchReporter
 
-	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
-	hasHeardLeader bool
-
 	// decoder and payload are reused for every Raft message.
 	decoder raft.MessageDecoder
 	payload []byte
@@ -160,9 +157,6 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 	}
 	if self := n.node.self.ID; message.From != peer || message.To != self {
 		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", message.From, message.To, peer, self)
-	}
-	if message.Type == raft.MessageAppend {
-		n.hasHeardLeader = true
 	}
 	n.node.replica.ReceiveMessage(message)
 	return nil

@@ -76,15 +76,17 @@ func (c *testCluster) getOptions(member topology.Node) node.Options {
 	}
 }
 
-func (c *testCluster) startNode(member topology.Node) {
+func (c *testCluster) startNode(member topology.Node) { c.startNodeWithOptions(c.getOptions(member)) }
+
+func (c *testCluster) startNodeWithOptions(options node.Options) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() { result <- node.Run(ctx, c.getOptions(member)) }()
+	go func() { result <- node.Run(ctx, options) }()
 	stop := sync.OnceValue(func() error {
 		cancel()
 		return <-result
 	})
-	c.stopFunctions[member.ID] = stop
+	c.stopFunctions[options.ID] = stop
 	c.t.Cleanup(func() { _ = stop() }) // Tests that depend on the result call stop themselves.
 }
 

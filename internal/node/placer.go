@@ -11,22 +11,22 @@ import (
 )
 
 const (
-	// outageDelayDivisor gives, from the election timeout, the time after its start at which a node
-	// that has heard no leader assumes that the whole cluster is starting.
+	// outageDelayDivisor gives, from the election timeout, the interval at which a loading node checks
+	// whether its shard has a leader.
 	outageDelayDivisor = 20
 	// moveDelay lets a new leader answer the waiting requests before its threads migrate.
 	moveDelay = 20 * time.Millisecond
 )
 
-// placer moves the process between the leaders' CPUs and the followers'. While the whole cluster
-// is starting there are no reads to protect, so the node loads its data on all of them
+// placer moves the process between the leaders' CPUs and the followers'. A shard without a leader
+// may be waiting for this node, which then loads its data on all of them
 // (journal/cpu-placement.md).
 type placer struct {
 	node                               *node
 	loadCPUs, leaderCPUs, followerCPUs unix.CPUSet
 	// currentCPUs and nextCPUs each point to one of the three sets.
 	currentCPUs, nextCPUs *unix.CPUSet
-	moveTimer             *eventloop.Timer
+	moveTimer, loadTimer  *eventloop.Timer
 }
 
 func (n *node) startPlacer() error {
@@ -52,12 +52,25 @@ func (n *node) startPlacer() error {
 			return err
 		}
 	}
-	n.loop.NewTimer(func() {
-		if !n.network.hasHeardLeader && !n.replica.IsLoaded() {
-			p.scheduleMove(&p.loadCPUs)
-		}
-	}).Reset(n.options.Cluster.Timing.ElectionTimeout / outageDelayDivisor)
+	p.loadTimer = n.loop.NewTimer(p.updateLoadPlacement)
+	p.scheduleLoadCheck()
 	return affinity.ConfineProcess(p.currentCPUs)
+}
+
+func (p *placer) scheduleLoadCheck() {
+	p.loadTimer.Reset(p.node.options.Cluster.Timing.ElectionTimeout / outageDelayDivisor)
+}
+
+// updateLoadPlacement repeats until the load ends, because the leader can fail or lose its majority during it.
+func (p *placer) updateLoadPlacement() {
+	switch replica := p.node.replica; {
+	case replica.IsLoaded():
+	case replica.GetRoute().ReportedLeader != raft.None:
+		p.scheduleLoadCheck()
+	default:
+		p.nextCPUs = &p.loadCPUs
+		p.moveProcess()
+	}
 }
 
 // updatePlacement follows a change of the route. A node stays where it is during a handover or an
