@@ -90,10 +90,19 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 	return nil
 }
 
+// findSampledShard returns the shard whose keyPrefix occurs in record, or -1. A key stays in the history of its first shard
+// when its slot moves. A record of the background load costs one search, because the consumer must outpace all shards together.
+func (w *workload) findSampledShard(record []byte) int {
+	start := bytes.Index(record, []byte(w.commonPrefix))
+	if start < 0 {
+		return -1
+	}
+	return slices.IndexFunc(w.shards, func(shard *shardWorkload) bool { return bytes.Contains(record[start:], []byte(shard.keyPrefix)) })
+}
+
 func (c *feedConsumer) recordBatch(batch *client.FeedBatch) error {
 	for _, entry := range batch.Entries {
-		// A key stays in the history of its first shard when its slot moves.
-		shard := slices.IndexFunc(c.shards, func(w *shardWorkload) bool { return bytes.Contains(entry.Data, []byte(w.keyPrefix)) })
+		shard := c.findSampledShard(entry.Data)
 		if shard < 0 {
 			continue
 		}

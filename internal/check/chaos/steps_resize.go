@@ -279,7 +279,7 @@ func (r *resizer) failReleasedMove() (isHit bool) {
 
 // waitForRedirects waits until every node of the other shards redirects the slots of move to its target.
 func (r *resizer) waitForRedirects(move observedMove) {
-	cluster, key := r.local.Admin.GetCluster(), findKeyPrefix("", move.Slots)
+	cluster, key := r.local.Admin.GetCluster(), findKeyPrefix("chaos:", move.Slots)
 	dial := respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(cluster))
 	r.retryStep("wait for the new slot map", func(ctx context.Context) error {
 		return adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {

@@ -51,6 +51,8 @@ type workload struct {
 	gateways        gatewayPool
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
+	// commonPrefix starts the keyPrefix of every shard.
+	commonPrefix string
 	// readOnlyAnswers maps each raft.NodeID to the start of the last READONLY probe that it answered.
 	readOnlyAnswers sync.Map
 	// startProbe is set by connectClients.
@@ -90,7 +92,7 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 		return nil, fmt.Errorf("the cluster has %d shards, but the cluster file has %d", actual, s.cluster.ShardCount)
 	}
 	w := &workload{session: s, recorder: recorder, client: connection, gateways: gatewayPool{session: s}, shards: make([]*shardWorkload, s.cluster.ShardCount)}
-	nonce := cryptorand.Text()[:6]
+	w.commonPrefix = "chaos:" + cryptorand.Text()[:6]
 	slotMap := s.cluster.BuildSlotMap()
 	for shard := range w.shards {
 		current := &shardWorkload{workload: w, shard: shard}
@@ -102,18 +104,18 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 		if s.movesSlots {
 			var staying slot.Set
 			sampled, staying = selectSampledSlots(sampled[0])
-			current.stayingKey = findKeyPrefix(nonce, staying)
+			current.stayingKey = findKeyPrefix(w.commonPrefix, staying)
 		}
-		current.keyPrefix = findKeyPrefix(nonce, sampled)
+		current.keyPrefix = findKeyPrefix(w.commonPrefix, sampled)
 		current.payments, w.shards[shard] = newPaymentWorkload(current), current
 	}
 	return w, nil
 }
 
 // findKeyPrefix returns a prefix whose hash tag has one of slots.
-func findKeyPrefix(nonce string, slots slot.Set) string {
+func findKeyPrefix(commonPrefix string, slots slot.Set) string {
 	for tag := 0; ; tag++ {
-		if prefix := fmt.Sprintf("chaos:%s{%d}", nonce, tag); slots.Contains(slot.ComputeSlot([]byte(prefix))) {
+		if prefix := fmt.Sprintf("%s{%d}", commonPrefix, tag); slots.Contains(slot.ComputeSlot([]byte(prefix))) {
 			return prefix
 		}
 	}
