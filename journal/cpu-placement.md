@@ -40,6 +40,6 @@ to the others otherwise. The share was two thirds until [followers had more work
 
 Every node starts as a follower, so a full restart with 100 million keys loaded on 8 CPUs and took 33 s. A node that is still
 loading and has heard no leader after E/20 now takes all 24: 15.7 s. A node that restarts alone hears its leader and stays off
-the leaders' CPUs. A loading thread in `SCHED_IDLE` was rejected without being built, because other busy processes would starve it.
+the leaders' CPUs, [unless it loses that leader](bugs/loading-node-stays-on-follower-cpus.md). A loading thread in `SCHED_IDLE` was rejected without being built, because other busy processes would starve it.
 
 Moving at each change of role also slowed elections; see [failover-time.md](failover-time.md).

@@ -87,3 +87,22 @@ In the run's 15 other restarts of four nodes of a shard, the first lease began a
 **P3 was inconclusive once.** On shard 58, two nodes were down and a third was paused. The leader's lease ended, and it answered for two more seconds, in up to 0.1 s each, while `lease_reads` stood still and writes kept committing.
 Those were quorum reads, for which the paused node's service [answers](../docs/internals/grants.md) without renewing the lease. No other node served until 10 s later. The check assumes that every confirmation renews the lease,
 which was true before services. It should exempt an answer without a counted lease read while a follower is paused.
+
+## 31 minutes on 16 CPUs, at 60695859
+
+`chaos random --shards 64 --duration 30m --gateways`, seed 3351198395, with the data on tmpfs and the default retention of an hour. The nodes and the check shared 16 CPUs.
+P1 to P4 and P6 to P8 held over 3,083 faults. The run **failed**: P9 was inconclusive because [the check's consumer was too slow](bugs/feed-check-consumer-too-slow.md), and P5 was violated 54 times.
+
+| Violations | Gap | Fault | Where the time went | State |
+|---|---|---|---|---|
+| 1, 2, 40 and 9 | Up to 25.8 s | Four power losses of all 320 nodes, after 14 and 20 minutes | Loading. In the shards that we inspected, the election and the lease took under 0.3 s | [Known issue](slow-load-after-full-restart.md) |
+| 1 | 20.7 s | `f1-restart` | 7.4 s of loading and copying, the wait of E for the unreachable voters, and 3.4 s from the campaign to the lease | [Known issue](bugs/restart-wait-delays-lease.md) |
+| 1 | 24.8 s | Three nodes down | One node loaded for 31 s on the followers' CPUs | [Fixed](bugs/loading-node-stays-on-follower-cpus.md) |
+
+**The full restarts are limited by the CPUs.** We restarted 40 nodes with the data of the 20th minute: 156,000 keys and on average 460,000 request IDs each. A node took 0.9 to 1.3 CPU-seconds.
+The replay of its log was 69% of the load, reading that log 17%, and the snapshot 12%; no function had a tenth. So 320 nodes need about 350 CPU-seconds, which is 22 s of 16 CPUs, and overlapping gains nothing.
+By calculation 24 CPUs need 15 s, and 32 need 11 s. Half the log would save about 40%, for twice the snapshot writes at all times. That was not built.
+
+**No overload outlasted its fault.** All 16.6 million failures were timeouts of 20 s, and 96% of them coincide with a leader's read gap of about that length, usually under a fault that left no majority.
+The largest groups of the rest were the backlog of a power loss that met the next one, and a busy shard whose nodes all lagged.
+The median read was below 100 ms again within 4 s of the last shard's return from each power loss. It was 2 to 3 ms before the first fault, and returned to that in later rounds.
