@@ -75,6 +75,8 @@ type pendingState struct {
 	hasWaited bool
 	// usersWaitTime counts toward firstUsersTimeout.
 	usersWaitTime time.Duration
+	// hasUsersRefusal is set if the last AUTH has failed because the users were unconfirmed.
+	hasUsersRefusal bool
 }
 
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
@@ -232,8 +234,12 @@ func (c *connection) checkAuthenticated(command *command) error {
 	if c.pending == nil || command != nil && command.isAllowedUnauthenticated {
 		return nil
 	}
-	c.recordRefusal(command, errNotAuthenticated)
-	return errNotAuthenticated
+	var err error = errNotAuthenticated
+	if c.pending.hasUsersRefusal { // Libraries send commands behind AUTH, and applications do not retry NOAUTH.
+		err = c.getUnconfirmedUsersError()
+	}
+	c.recordRefusal(command, err)
+	return err
 }
 
 func answerAuth(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
@@ -248,6 +254,9 @@ func answerAuth(c *connection, output []byte, arguments [][]byte) ([]byte, error
 
 func (c *connection) authenticateUser(user string, secret []byte) error {
 	s := c.server
+	if c.pending != nil {
+		c.pending.hasUsersRefusal = s.areUsersUnconfirmed()
+	}
 	if s.users == nil {
 		return errNoAuthentication
 	} else if s.areUsersUnconfirmed() {
