@@ -10,4 +10,13 @@
 
 **Cost.** Just after the removal of a node, the command waits for its exit, about 2 s.
 
-**Limits.** Without a monitor port, the command misses a removed node if a further plan adds nodes within those 2 s, because the document then forgets it. If that machine has no gateway either, a command that revokes its own secret cannot ask for the stored revision. Processes of 0.4.0 state no revision.
+## Without a monitor port
+
+A model that checked this fix reproduced two remaining forms, in which the command still exited with 0.
+
+- **A further plan added nodes,** and the document then forgot every removed node. Now a plan forgets only those that it has not found running, and a new shard those whose ports it takes.
+  A machine without nodes also counts as unconfirmed while a removed node responds, not only its gateway. `TestUserCommandFailsWhileANodeThatAnEarlierPlanRemovedRuns` shows both.
+- **The command revoked its own secret,** so a machine without a gateway could not state its stored revision. The command now waits for the node's refusal before it offers the document, because a supervisor delivers only what it has stored.
+  A plan of slots offers documents too, so while one runs such a command exits with 1. `TestRemovalOfTheOperatorFailsOnlyForAMachineThatCannotStoreIt` shows the wait.
+
+**Limits.** Processes of 0.4.0 state no revision.

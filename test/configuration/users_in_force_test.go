@@ -193,3 +193,30 @@ func TestUserCommandFailsIfAMachineWithoutAGatewayCannotStoreTheChange(t *testin
 		})
 	}
 }
+
+// The stopped supervisor of m3 leaves its removed nodes running.
+func TestUserCommandFailsWhileANodeThatAnEarlierPlanRemovedRuns(t *testing.T) {
+	c := startClusterWithoutPorts(t, "gateway_port|monitor_port")
+	c.requireSuccess("certs", "m4=127.0.0.1")
+	c.copyFile("operator/security/machine-m4.pem", "first/security/machine-m4.pem")
+	c.startMachines("m4")
+	cluster, processID := c.getClient().GetCluster(), c.supervisors["m3"].GetProcessID()
+	require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(processID, syscall.SIGCONT) }()
+	c.requireSuccess("member", "move", "--from=m3", "m4=127.0.0.1")
+	c.requireSuccess("certs", "m5=127.0.0.1")
+	c.copyFile("operator/security/machine-m5.pem", "first/security/machine-m5.pem")
+	c.startMachines("m5")
+	c.requireSuccess("member", "replace", fmt.Sprint("--node=", cluster.GetMachineNodes("m2")[0].ID), "m5=127.0.0.1")
+	require.Contains(t, c.requireFailure("user", "remove", "former"), "unconfirmed machines (m3)")
+	require.Equal(t, "PONG", c.sendCommand(cluster.GetMachineNodes("m3")[0].GetClientAddress(), "former", "PING"))
+}
+
+func TestRemovalOfTheOperatorFailsOnlyForAMachineThatCannotStoreIt(t *testing.T) {
+	c := startClusterWithoutPorts(t, "gateway_port|monitor_port")
+	c.requireSuccess("user", "add", "successor", "admin")
+	require.NoError(t, unix.Prlimit(c.supervisors["m3"].GetProcessID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Max: unix.RLIM_INFINITY}, nil))
+	address := c.getClient().GetCluster().GetMachineNodes("m3")[0].GetClientAddress()
+	require.Contains(t, c.requireFailure("user", "remove", "admin"), "unconfirmed machines (m3)")
+	c.waitForReply("WRONGPASS", address, "admin", "PING")
+}

@@ -67,7 +67,7 @@ type Document struct {
 	// These bound the layouts and the epochs of the shards that were retired, or may be soon.
 	LastRetiredRevision uint64
 	LastRetiredEpoch    raft.Epoch
-	// RemovedNodes have left their shard, or were retired with it, since the last plan that adds nodes. They may still hold their ports.
+	// RemovedNodes have left their shard, or were retired with it. They may still run, until a plan that adds nodes has seen otherwise.
 	RemovedNodes []topology.Node
 	// SpareMachines have lost nodes with a retired shard, and none since by a change of members. New shards may use them without nodes.
 	SpareMachines []string

@@ -20,7 +20,12 @@ func (d *Document) GetInitialShardCount() int { return cmp.Or(d.InitialShardCoun
 
 // AddShard appends a shard without slots. It sets the revision of layout.
 func (d *Document) AddShard(layout topology.Layout) {
-	d.InitialShardCount, d.RemovedNodes = d.GetInitialShardCount(), nil
+	d.InitialShardCount = d.GetInitialShardCount()
+	d.RemovedNodes = slices.DeleteFunc(slices.Clone(d.RemovedNodes), func(removed topology.Node) bool { // Only a stopped node's ports are reused.
+		return slices.ContainsFunc(layout.Nodes, func(node topology.Node) bool {
+			return node.Host == removed.Host && slices.Contains(node.ListPorts(), removed.AdminPort)
+		})
+	})
 	layout.Revision, layout.GroupEpoch = topology.Revision{Number: d.LastRetiredRevision + 1, LastNodeID: layout.GetLastNodeID()}, d.Revision.Epoch
 	d.Shards, d.LastShardID = append(d.Shards, Shard{Layout: layout}), max(d.LastShardID, layout.Shard)
 	d.recordNodeID(layout.GetLastNodeID())

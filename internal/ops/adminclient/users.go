@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -63,7 +64,8 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go confirmation.collectLaterDigests(ctx, store)
-	outdatedMachines = stored.waitForNodeUsers(ctx, confirmation)
+	outdatedMachines = stored.waitForDeliveredUsers(ctx, confirmation)
+	outdatedMachines = append(outdatedMachines, stored.waitForNodeUsers(ctx, confirmation)...)
 	return result, stored.waitForGatewayUsers(ctx, confirmation, outdatedMachines), nil
 }
 
@@ -153,6 +155,20 @@ func (c *Client) ListMachinesWithOtherUsers(ctx context.Context, users *security
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
+// waitForDeliveredUsers returns the machines that may not have stored a change which revokes the operator's secret, and have only nodes to ask.
+// It precedes the offer of the document. Until then a node's refusal proves that its supervisor has stored the document, unless a plan of slots offers it.
+func (c *Client) waitForDeliveredUsers(ctx context.Context, confirmation *usersConfirmation) (outdatedMachines []string) {
+	names := slices.DeleteFunc(c.cluster.GetMachineNames(), func(name string) bool {
+		_, hasMonitor := c.findMonitor(name)
+		_, hasGateway := c.cluster.FindGatewayAddress(name)
+		return hasMonitor || hasGateway || !slices.Contains(confirmation.admittingMachines, name)
+	})
+	if c.document.FindSlotPlan() != nil {
+		return names
+	}
+	return listUnconfirmedMachines(ctx, names, nil, func(ctx context.Context, name string) error { return c.checkCachedUsers(ctx, name, confirmation) })
+}
+
 func (c *Client) waitForNodeUsers(ctx context.Context, confirmation *usersConfirmation) (outdatedMachines []string) {
 	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
 	silent, _ := c.OfferDocument(ctx, nodes, c.document)
@@ -179,14 +195,20 @@ func (c *Client) waitForNodeUsers(ctx context.Context, confirmation *usersConfir
 
 // waitForGatewayUsers returns skippedMachines and the other machines whose gateway has not confirmed users.
 func (c *Client) waitForGatewayUsers(ctx context.Context, confirmation *usersConfirmation, skippedMachines []string) (outdatedMachines []string) {
+	return listUnconfirmedMachines(ctx, c.cluster.GetMachineNames(), skippedMachines, func(ctx context.Context, name string) error {
+		return c.checkGatewayUsers(ctx, name, confirmation)
+	})
+}
+
+// listUnconfirmedMachines returns those of names that are in skippedMachines, or for which checkMachine fails until usersTimeout.
+func listUnconfirmedMachines(ctx context.Context, names, skippedMachines []string, checkMachine func(context.Context, string) error) (outdatedMachines []string) {
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
 	defer cancel()
-	names := c.cluster.GetMachineNames()
 	outdatedMachines = make([]string, len(names))
 	var queries sync.WaitGroup
 	for index, name := range names {
 		queries.Go(func() {
-			if slices.Contains(skippedMachines, name) || RetryUntilSuccess(ctx, func() error { return c.checkGatewayUsers(ctx, name, confirmation) }) != nil {
+			if slices.Contains(skippedMachines, name) || RetryUntilSuccess(ctx, func() error { return checkMachine(ctx, name) }) != nil {
 				outdatedMachines[index] = name
 			}
 		})
@@ -199,7 +221,7 @@ func (c *Client) waitForGatewayUsers(ctx context.Context, confirmation *usersCon
 func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, confirmation *usersConfirmation) error {
 	var actual string
 	status, err := c.GetMachineStatus(ctx, machineName)
-	if errors.Is(err, ErrNoSupervisor) && c.hasOutdatedRemovedNode(ctx, machineName, confirmation) {
+	if (errors.Is(err, ErrNoSupervisor) || errors.Is(err, ErrAccessDenied)) && c.hasOutdatedRemovedNode(ctx, machineName, confirmation) {
 		return errOtherUsers
 	}
 	switch address, hasGateway := c.cluster.FindGatewayAddress(machineName); {
@@ -224,13 +246,30 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, conf
 
 // hasOutdatedRemovedNode reports whether a removed node of the named machine still responds, and has other users.
 func (c *Client) hasOutdatedRemovedNode(ctx context.Context, machineName string, confirmation *usersConfirmation) bool {
-	nodes := slices.DeleteFunc(slices.Clone(c.document.RemovedNodes), func(node topology.Node) bool { return node.Machine != machineName })
-	return ForEachNode(nodes, func(node topology.Node) error {
+	return ForEachNode(c.listRemovedNodes(machineName), func(node topology.Node) error {
 		if status, err := c.GetSecurityStatus(ctx, node); err == nil {
 			return confirmation.checkResponse(machineName, status.Users, nil)
 		}
 		return nil
 	}) != nil
+}
+
+// hasRunningRemovedNode reports whether a removed node of the named machine still responds.
+func (c *Client) hasRunningRemovedNode(ctx context.Context, machineName string) bool {
+	var isRunning atomic.Bool
+	_ = ForEachNode(c.listRemovedNodes(machineName), func(node topology.Node) error { // A stopped node causes an error.
+		_, err := c.GetSecurityStatus(ctx, node)
+		isRunning.CompareAndSwap(false, err == nil)
+		return err
+	})
+	return isRunning.Load()
+}
+
+func (c *Client) listRemovedNodes(machineName string) []topology.Node {
+	if c.document == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.document.RemovedNodes), func(node topology.Node) bool { return node.Machine != machineName })
 }
 
 // checkCachedUsers returns nil unless the nodes of the named machine would restart with earlier users.
@@ -251,7 +290,7 @@ func (c *Client) checkCachedUsers(ctx context.Context, machineName string, confi
 func (c *Client) SelectAuthenticatingMachines(ctx context.Context, names []string) (selected, unreachable []string) {
 	dialErrors := make([]error, len(names))
 	_ = runConcurrently(len(names), func(index int) error { // It returns no error.
-		if len(c.cluster.GetMachineNodes(names[index])) == 0 {
+		if len(c.cluster.GetMachineNodes(names[index])) == 0 && !c.hasRunningRemovedNode(ctx, names[index]) {
 			ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
 			address, _ := c.cluster.FindGatewayAddress(names[index])

@@ -46,6 +46,8 @@ type Plan struct {
 	usedPorts  map[endpoint]bool
 	// reserveBoundPorts, unless nil, precedes each choice of a port. It adds those of removed nodes that still run to usedPorts.
 	reserveBoundPorts func()
+	// stoppedNodes are the removed nodes that reserveBoundPorts has not found running.
+	stoppedNodes []topology.Node
 	// isRunning takes a node of cluster.
 	isRunning func(node topology.Node) bool
 	// isImpairedReplacement, unless nil, takes a node of cluster.

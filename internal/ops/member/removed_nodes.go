@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,15 @@ const removalTimeout = 5 * time.Second
 
 // newBoundPortReserver returns a Plan.reserveBoundPorts. client must have a document.
 func newBoundPortReserver(ctx context.Context, p *Plan, client *adminclient.Client) func() {
-	return sync.OnceFunc(func() { p.reservePorts(waitForRemovedNodes(ctx, client)) })
+	return sync.OnceFunc(func() {
+		running := waitForRemovedNodes(ctx, client)
+		p.reservePorts(running)
+		p.stoppedNodes = subtractNodes(client.GetDocument().RemovedNodes, running)
+	})
+}
+
+func subtractNodes(nodes, excluded []topology.Node) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return slices.Contains(excluded, node) })
 }
 
 // waitForRemovedNodes returns those that still respond after removalTimeout. Waiting keeps the ports of new nodes in the documented range.

@@ -125,7 +125,7 @@ func (p *Plan) fillMemberChanges(document *configuration.Document, steps [][]ste
 			return nil, err
 		}
 		if len(change.ListNewNodes(current)) > 0 {
-			document.RemovedNodes = nil
+			document.RemovedNodes = subtractNodes(document.RemovedNodes, p.stoppedNodes) // A user command must check the others.
 		}
 		stored.Changes, stored.StepCount = append(stored.Changes, change), stored.StepCount+len(steps[shard])
 	}
