@@ -50,6 +50,9 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			options.NewSlotClient = func(cluster *topology.Cluster, machineName string) slotlink.Client {
 				return adminclient.NewMachineClient(cluster, machineName)
 			}
+			options.NewFeedClient = func(cluster *topology.Cluster, machineName string) node.FeedClient {
+				return adminclient.NewMachineClient(cluster, machineName)
+			}
 			options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
 			return runNodeWithIdentity(command.Context(), options, identityDirectory, self.Machine)
 		},

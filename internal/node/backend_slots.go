@@ -32,6 +32,19 @@ func (b slotBackend) GetSlotReport(ctx context.Context) (adminapi.SlotReport, er
 	return fetchResult(ctx, b.adminBackend, func(done func(adminapi.SlotReport, error)) { done(b.node.buildSlotReport()) })
 }
 
+func (b slotBackend) ConfirmSlotReport(ctx context.Context) (adminapi.SlotReport, error) {
+	return fetchResult(ctx, b.adminBackend, func(done func(adminapi.SlotReport, error)) {
+		finishRead := readCallback(func(readErr error) {
+			report, err := b.node.buildSlotReport()
+			report.IsConfirmed = readErr == nil
+			done(report, err)
+		})
+		if err := b.node.replica.WaitForQuorumRead(finishRead); err != nil {
+			finishRead(err)
+		}
+	})
+}
+
 func (b slotBackend) ProposeMoveStep(ctx context.Context, step kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error) {
 	if mustBePlanned {
 		if err := b.checkPlanned(&step); err != nil {

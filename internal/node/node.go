@@ -86,6 +86,8 @@ type Options struct {
 	NewMetricsHandler adminserver.MetricsHandlerFactory
 	// NewSlotClient, unless nil, lets the node run movers.
 	NewSlotClient movehost.ClientFactory
+	// NewFeedClient is needed in a cluster that adds or retires shards.
+	NewFeedClient func(cluster *topology.Cluster, machineName string) FeedClient
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -294,6 +296,7 @@ func (n *node) startReplica() error {
 		DataDirectory: n.options.DataDirectory,
 		Logger:        n.logger,
 		GetRetention:  n.network.transport.GetShardRetention,
+		ConfirmFeeds:  (&feedConfirmer{node: n}).queueRequest,
 	})
 	n.applySecurity()
 	n.epochStore.syncEpochs()

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// SlotsPath returns a SlotReport.
+	// SlotsPath returns a SlotReport. With ?confirm, a leader first asks a majority.
 	SlotsPath = "/v1/slots"
 	// MoveStepPath takes a kv.MoveStep on a leader, and returns a StepResult.
 	MoveStepPath = "/v1/slots/step"
@@ -33,6 +33,8 @@ type SlotReport struct {
 	FeedEnd   kv.FeedID         `json:"feed_end"`
 	// LastChangeID is kv.State.GetLastChangeID. It is zero from release 0.4.0.
 	LastChangeID kv.FeedID `json:"last_change_id,omitzero"`
+	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
 }
 
 // StepResult is the outcome of a step, with a report from after its execution.

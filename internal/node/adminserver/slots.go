@@ -12,6 +12,8 @@ import (
 // SlotBackend is the part of a node that takes part in slot moves. Backend's rules apply.
 type SlotBackend interface {
 	GetSlotReport(ctx context.Context) (adminapi.SlotReport, error)
+	// ConfirmSlotReport is GetSlotReport after a quorum read, if the node leads.
+	ConfirmSlotReport(ctx context.Context) (adminapi.SlotReport, error)
 	// ProposeMoveStep refuses, with mustBePlanned, a step that no running move or plan needs.
 	ProposeMoveStep(ctx context.Context, step kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error)
 	RunMove(ctx context.Context, request adminapi.MoveRequest) (adminapi.MoveProgress, error)
@@ -29,7 +31,11 @@ func (h *handler) addSlotRoutes() {
 
 func (h *handler) serveSlotReport(writer http.ResponseWriter, request *http.Request) {
 	HandleQuery(func(ctx context.Context) (adminapi.SlotReport, error) {
-		report, err := h.Slots.GetSlotReport(ctx)
+		getReport := h.Slots.GetSlotReport
+		if request.URL.Query().Has("confirm") {
+			getReport = h.Slots.ConfirmSlotReport
+		}
+		report, err := getReport(ctx)
 		h.withholdRecords(request, &report)
 		return report, err
 	})(writer, request)

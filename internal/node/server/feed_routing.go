@@ -28,8 +28,30 @@ func runFeeds(c *connection, arguments [][]byte) error {
 		return codedError("TRYAGAIN this server has not reached its cluster yet")
 	}
 	c.SpendQuota(scanCost)
-	c.addReply(resp.AppendCommand(nil, feedstream.ListKeys(s.getFeedIncarnation(), s.directory.cluster.CountFeeds(), s.slotMap)...))
+	filterReply := c.pauseUntilReply()
+	s.runAfterConfirmation(c, filterReply, func() error {
+		c.addReply(filterReply(nil, resp.AppendCommand(nil, feedstream.ListKeys(s.getFeedIncarnation(), s.directory.cluster.CountFeeds(), s.slotMap)...)))
+		return nil
+	})
 	return nil
+}
+
+// runAfterConfirmation calls answer once the node's list of shards is proven current. An error goes to filterReply.
+func (s *NodeServer) runAfterConfirmation(c *connection, filterReply session.ReplyFilter, answer func() error) {
+	s.options.ConfirmFeeds(func(err error) {
+		if c.session.IsClosed() {
+			return
+		}
+		if err != nil {
+			err = codedError(fmt.Sprintf("TRYAGAIN this node cannot confirm its list of shards: %.300q", err))
+		} else {
+			err = answer()
+		}
+		if err != nil {
+			c.addReply(filterReply(nil, appendError(nil, err)))
+		}
+		c.advanceQueue()
+	})
 }
 
 func runFeedRead(c *connection, arguments [][]byte) error {
@@ -68,7 +90,7 @@ func (c *connection) queueFeedRead(arguments [][]byte, filterReply session.Reply
 	}
 	request := &c.server.request
 	if request.FilterReply = filterReply; c.node != nil {
-		return c.node.routeFeedRead(request)
+		return c.node.routeFeedRead(request, false)
 	}
 	request.FilterReply = func(output, reply []byte) []byte {
 		if !bytes.HasPrefix(reply, []byte("-ASK ")) {
@@ -80,7 +102,23 @@ func (c *connection) queueFeedRead(arguments [][]byte, filterReply session.Reply
 	return c.session.QueueRequest(request)
 }
 
-func (n *nodeSession) routeFeedRead(request *DataRequest) error {
+// postponeFeedRead routes request again after a confirmation.
+func (n *nodeSession) postponeFeedRead(request *DataRequest) {
+	c, arguments, filterReply := n.connection, cloneArguments(request.Arguments), request.FilterReply
+	if c.streamRead == nil { // An XREAD has paused the connection already.
+		filterReply = c.pauseUntilReply()
+	}
+	n.server.runAfterConfirmation(c, filterReply, func() error {
+		if err := c.locateKeys(&feedReadCommand, arguments); err != nil {
+			return err
+		}
+		c.server.request.FilterReply = filterReply
+		return n.routeFeedRead(&c.server.request, true)
+	})
+}
+
+// routeFeedRead needs a confirmation for a shard without slots: it may have started, or have been retired and added again elsewhere.
+func (n *nodeSession) routeFeedRead(request *DataRequest, isConfirmed bool) error {
 	s, cluster, key := n.server, n.server.directory.cluster, request.Keys[0]
 	incarnation, shard, isValid := feedstream.ParseKey(key)
 	if own := s.getFeedIncarnation(); !isValid || shard >= cluster.CountFeeds() || own != "" && own != incarnation {
@@ -91,8 +129,15 @@ func (n *nodeSession) routeFeedRead(request *DataRequest) error {
 	if shard < len(cluster.FeedEnds) {
 		retiredEnd = cluster.FeedEnds[shard]
 	}
+	hasSlots := shard < cluster.ShardCount && len(s.slotMap.GetSlots(shard)) > 0
+	isAbsent := shard >= cluster.ShardCount || cluster.IsShardStarting(shard) && !hasSlots
+	needsConfirmation := !isConfirmed && (isAbsent || shard == s.self.shard && !hasSlots)
 	switch {
-	case shard >= cluster.ShardCount || cluster.IsShardStarting(shard) && len(s.slotMap.GetSlots(shard)) == 0:
+	case needsConfirmation && n.isGateway: // The wait would delay all clients that share the connection.
+		return codedError(fmt.Sprintf("ASK %d %s", request.Slot, s.self.address))
+	case needsConfirmation:
+		n.postponeFeedRead(request)
+	case isAbsent:
 		stream := kv.FeedStream{RetiredEnd: retiredEnd, IsStarting: shard < cluster.ShardCount}
 		n.connection.addReply(request.FilterReply(nil, appendFeedPage(nil, stream, 0, &session.Request{Arguments: request.Arguments[1:]})))
 	case shard == s.self.shard:

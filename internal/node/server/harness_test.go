@@ -154,6 +154,7 @@ func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 		Cluster: cluster, ID: selfID, Replica: h.replica, Hints: hints.NewGossip(hints.Options{ShardCount: 2}),
 		DataDirectory: "/data\r\nrole:forged", Logger: slog.New(slog.DiscardHandler),
 	}
+	options.ConfirmFeeds = func(done func(error)) { h.loop.Post(func() { done(nil) }) }
 	for _, apply := range configure {
 		apply(&options)
 	}

@@ -42,6 +42,9 @@ type Options struct {
 	DataDirectory string
 	// GetRetention returns how long the shard remembers a new request ID. The default is the setting of Cluster.
 	GetRetention func() time.Duration
+	// ConfirmFeeds calls done later, on the loop. Without an error, the last cluster of SetCluster is then current:
+	// no shard that it omits or lists as starting had further records at the time of the call.
+	ConfirmFeeds func(done func(error))
 	// Security is nil unless the cluster is secured. SetSecurity replaces it.
 	Security *security.State
 	// SharedReads, unless nil, tells clients that the machine's gateway answers reads for this process.

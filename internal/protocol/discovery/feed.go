@@ -28,7 +28,7 @@ type feedConnection struct {
 	closeTimer *time.Timer
 }
 
-// ExecuteFeedCommand sends a read that no slot routes: FEEDS, with routing.AnyShard, or the FEEDREAD of a shard. It begins at any
+// ExecuteFeedCommand sends a read that no slot routes: FEEDS, with routing.AnyShard, or the FEEDREAD of a shard. It begins at a
 // node of table, follows redirects, and retries for Options.RetryTimeout. The caller owns the reply, which may be an error.
 func (t *Tracker) ExecuteFeedCommand(ctx context.Context, table *routing.Table, shard int, arguments ...string) (resp.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.options.RetryTimeout)
@@ -41,9 +41,10 @@ func (t *Tracker) ExecuteFeedCommand(ctx context.Context, table *routing.Table, 
 	case <-ctx.Done():
 		return resp.Reply{}, ctx.Err()
 	}
-	for {
+	// A node that confirms its list of shards occupies admin connections of the configuration group, so all clients prefer the same few nodes.
+	for entryShard := table.Shards[0]; ; entryShard = pickRandom(table.Shards) {
 		if !connection.IsOpen() {
-			connection.Address = pickRandom(pickRandom(table.Shards).Addresses)
+			connection.Address = pickRandom(entryShard.Addresses)
 		}
 		reply, err := t.attemptFeedCommand(ctx, &connection.Conn, arguments)
 		if err != nil || reply.Kind == resp.KindError {

@@ -1,0 +1,121 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+)
+
+// hedgeDelay is the time after which ConfirmFeeds also tries its next proof.
+const hedgeDelay = 100 * time.Millisecond
+
+// ConfirmFeeds returns document or a newer one. No shard that the result omits, or lists as starting, had a record at the time of the call
+// beyond its FeedEnds. The proof is a read of the configuration group or, without that, of the shards' slot tables. ctx must have a deadline.
+func (c *Client) ConfirmFeeds(ctx context.Context, view *topology.Cluster, document *configuration.Document, ownShard int) (*configuration.Document, error) {
+	client, err := c.WithCluster(view).WithDocument(document)
+	if err != nil {
+		return nil, err
+	}
+	store, err := NewDocumentStore(client)
+	if err != nil {
+		return nil, err
+	}
+	proofs := []func(context.Context) error{store.ConfirmDocument, func(ctx context.Context) error { return store.GetClient().confirmNoLaterMove(ctx) }}
+	if document.LastMoveID == 0 { // This spares the admin connections of the group, which all nodes share.
+		proofs = slices.Insert(proofs, 0, func(ctx context.Context) error { return client.confirmNoSlotTable(ctx, ownShard) })
+	}
+	if err := runUntilFirstSuccess(ctx, proofs); err != nil {
+		return nil, err
+	}
+	return store.GetClient().document, nil
+}
+
+// runUntilFirstSuccess starts each further attempt after a failure, or after hedgeDelay.
+func runUntilFirstSuccess(ctx context.Context, attempts []func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, len(attempts))
+	var failures []error
+	for index := 0; len(failures) < len(attempts); index++ {
+		var hedge <-chan time.Time
+		if index < len(attempts) {
+			go func() { results <- attempts[index](ctx) }()
+			hedge = time.After(hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case err := <-results:
+			if err == nil {
+				return nil
+			}
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// confirmNoSlotTable proves that no move has begun, because every shard has a slot table before the first.
+func (c *Client) confirmNoSlotTable(ctx context.Context, shard int) error {
+	report, err := c.fetchConfirmedSlotReport(ctx, shard)
+	if err == nil && len(report.Runs) > 0 {
+		return fmt.Errorf("shard %d has a slot table", shard)
+	}
+	return err
+}
+
+// confirmNoLaterMove returns nil if no shard has begun a move that the client's document has not drawn. A new shard gets
+// its first record from such a move. As in confirmNoSlotTable, one shard without a table suffices.
+func (c *Client) confirmNoLaterMove(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hasNeverMoved atomic.Bool
+	err := runConcurrently(c.cluster.ShardCount, func(shard int) error {
+		if c.cluster.IsShardStarting(shard) {
+			return nil
+		}
+		report, err := c.fetchConfirmedSlotReport(ctx, shard)
+		switch hasTable := len(report.Runs) > 0; {
+		case err != nil:
+			return err
+		case !hasTable && c.document.LastMoveID == 0:
+			hasNeverMoved.Store(true)
+			cancel()
+		case report.HighestID > max(c.document.LastMoveID, configuration.AdoptionID):
+			return fmt.Errorf("shard %d has begun move %d, but revision %v of the configuration ends at move %d", shard, report.HighestID, c.document.Revision, c.document.LastMoveID)
+		case !hasTable && c.document.LastMoveID > configuration.AdoptionID:
+			return fmt.Errorf("shard %d has no slot table", shard)
+		}
+		return nil
+	})
+	if hasNeverMoved.Load() {
+		return nil
+	}
+	return err
+}
+
+// fetchConfirmedSlotReport returns the first report with IsConfirmed.
+func (c *Client) fetchConfirmedSlotReport(ctx context.Context, shard int) (adminapi.SlotReport, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var confirmed atomic.Pointer[adminapi.SlotReport]
+	err := ForEachNode(c.cluster.GetShardNodes(shard), func(node topology.Node) error {
+		var report adminapi.SlotReport
+		err := c.sendQuery(ctx, node, adminapi.SlotsPath+"?confirm", &report)
+		if err == nil && report.IsConfirmed {
+			confirmed.Store(&report)
+			time.AfterFunc(cancellationDelay, cancel)
+		}
+		return err
+	})
+	if report := confirmed.Load(); report != nil {
+		return *report, nil
+	}
+	return adminapi.SlotReport{}, errors.Join(fmt.Errorf("no node of shard %d has confirmed its leadership", shard), err)
+}
