@@ -8,11 +8,21 @@ It now polls a paused socket for the close, and any request that has waited mark
 
 The client's FIN follows its unsent data, so no poll shows it. The first reply after the outage causes a reset, and the writes that were admitted until then executed: 5,338 in each of three runs on processes, with distinct keys.
 
-**Fix.** Once a write has waited 250 ms and the socket may be full, the session sends only its first request. The others follow 250 ms after its next reply, unless a reset has closed the connection. One write executed in each of three runs, and 60,000 increments of a live client kept their order.
+**Fix.** Once a write has waited 250 ms in an outage of its shard, and the socket may be full, the session sends only its first request. The others follow 250 ms after its next reply, unless a reset has closed the connection. One write executed in each of three runs, and 60,000 increments of a live client kept their order.
 
 **Tests.** `TestOnlyTheFirstRequestOfAFullSocketExecutesBeforeItsResetCanArrive` and `TestCloseProbesKeepTheOrderAndAnswerEveryRequest`.
 
-**Cost.** A bulk load loses about 300 ms after each stall. While its first request waits for a failed shard, its writes to a shard that has recovered wait too, and can time out with `TRYAGAIN`.
+**Cost.** A bulk load loses about 300 ms after each outage. While its first request waits for a failed shard, its writes to a shard that has recovered wait too. [That first made them fail](close-probe-fails-bulk-loads.md).
+
+## A gateway without a slot map
+
+**Found by** a model checker of the probe. Clients closed while their gateway, which had started in the outage, waited for its first slot map. 86 writes of each executed afterwards, with a full socket or without.
+
+**Cause.** The first attempt of a request restarts its timeout, and so hid that wait from both checks.
+
+**Fix.** A session checks for the close while it waits for the map, and the probe counts from the arrival. Now no write executes, or one behind a full socket.
+
+**Tests.** `TestWritesOfAClosedConnectionDoNotOutlastTheWaitForASlotMap` and `TestWaitForTheFirstSlotMapStartsAProbe`.
 
 ## Open: the first write
 

@@ -6,4 +6,4 @@
 
 **Fix.** On a connection with watches, a read or write gets `TRYAGAIN` instead. A command of the transaction gets `QUEUED`, and `EXEC` returns nil. If a replacement of the gateway comes between them, `EXEC` gets `EXECABORT`.
 
-**Test.** `TestRefusalForUnconfirmedUsersFailsAWatch`. It was not reproduced with a library on processes.
+**Test.** `TestRefusalForUnconfirmedUsersFailsAWatch`. On processes, a `Cluster` of ioredis overwrote a changed key through a gateway, and now gets nil.

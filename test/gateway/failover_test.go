@@ -134,3 +134,21 @@ func TestWritesOfAClosedConnectionDoNotOutlastAnOutage(t *testing.T) {
 	testcluster.WaitForValue(t, "1", func() string { return strconv.Itoa(monitor.readCounter("connected_clients")) })
 	monitor.runScript("MGET a b c d => [nil nil nil nil]")
 }
+
+func TestWritesOfAClosedConnectionDoNotOutlastTheWaitForASlotMap(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.NewContext(t)
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, cluster.Topology.Nodes))
+	address := startGateway(t, cluster, "--retry-timeout", "40s").address
+	monitor, c := dialServer(t, address), dialServer(t, address)
+	c.runScript("PING => PONG")
+	c.sendCommands("INCR a", "INCR b")
+	require.NoError(t, c.Close())
+	for range 10 { // The gateway runs throughout this wait, which exceeds its 250 ms.
+		monitor.runScript("PING => PONG")
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.NoError(t, cluster.Faults.HealNodes(ctx, cluster.Topology.Nodes))
+	testcluster.WaitForValue(t, "1", func() string { return strconv.Itoa(monitor.readCounter("connected_clients")) })
+	monitor.runScript("MGET a b => [nil nil]")
+}

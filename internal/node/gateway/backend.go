@@ -156,6 +156,7 @@ func (b *backend) checkTimeouts() {
 			b.tracker.RequestRefresh() // The shard may have new members.
 		}
 	})
+	b.recordOutages()
 	b.checkRetiredRouters()
 	b.repeatFanOuts()
 	b.verifyLocalTables()

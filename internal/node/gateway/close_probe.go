@@ -10,7 +10,8 @@ const (
 )
 
 // closeProbe finds a close whose FIN is behind more input than the socket holds. Only a reply provokes the reset that shows it.
-// So after maxOrphanAge, a session with a full socket sends no write but its first request until resetTimeout after its next reply.
+// So after maxOrphanAge in an outage, a session with a full socket sends no write but its first request until resetTimeout after
+// its next reply. A wait for a shard that is only busy starts no probe, because the write would lose its position in the router each time.
 type closeProbe struct {
 	isActive bool
 	// hasReplied is true once that reply is in the output.
@@ -32,13 +33,32 @@ func (r *request) awaitsCloseProbe() bool {
 		return false
 	}
 	if !s.probe.isActive {
-		if s.backend.coarseTime-max(r.startTime, s.progressTime, s.probe.time) < maxOrphanAge || !s.hasFullSocket() {
+		if !r.hasWaitedInOutage() || !s.hasFullSocket() {
 			return false
 		}
 		s.probe.isActive = true
 		s.WatchInput()
 	}
 	return s.probe.hasReplied || r != s.head && (r.fanOut == nil || r.fanOut.whole != s.head)
+}
+
+func (r *request) hasWaitedInOutage() bool {
+	s, b := r.session, r.session.backend
+	endTime := max(r.startTime-r.startDelay, s.progressTime, s.probe.time) + maxOrphanAge
+	if b.coarseTime < endTime {
+		return false
+	}
+	index, _ := b.findShardIndex(r)
+	return b.shards[index].main.outageTime >= endTime
+}
+
+// recordOutages runs every routing.MonitorInterval.
+func (b *backend) recordOutages() {
+	b.visitRouters(func(index int, router *router) {
+		if router.IsInOutage() {
+			b.shards[index].main.outageTime = b.coarseTime
+		}
+	})
 }
 
 func (s *session) hasFullSocket() bool {
@@ -57,6 +77,9 @@ func (s *session) checkCloseProbe() {
 			requests = r.fanOut.parts
 		}
 		for _, waiting := range requests {
+			if waiting.queue != nil && waiting.class.IsWrite() { // It has waited behind the first request, whose shard may be another.
+				waiting.undoTimeoutStart()
+			}
 			if waiting.queue != nil && waiting == waiting.queue.head {
 				s.changedSlots = append(s.changedSlots, waiting.slot)
 			}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 func (s *simulation) countExecutedWrites() (count int) {
@@ -63,6 +65,74 @@ func TestSocketThatCanShowACloseGetsNoProbe(t *testing.T) {
 	require.False(t, c.session.probe.isActive)
 }
 
+func TestWaitForTheFirstSlotMapStartsAProbe(t *testing.T) {
+	s := newSimulation(t, 1)
+	c, table := s.clients[0], s.backend.table
+	s.backend.options.RetryTimeout, s.backend.table, s.backend.shards, c.waitingOffset = routing.DefaultRetryTimeout, nil, nil, minFullSocketSize
+	for keySlot := range 20 {
+		s.queueOperation(c, routing.PlainWrite, keySlot)
+	}
+	c.session.RunQueue()
+	s.runFor(time.Second)
+	s.backend.adoptTable(table)
+	s.runFor(resetTimeout)
+	require.Equal(t, 1, s.countExecutedWrites())
+	s.runFor(2 * time.Second)
+	require.Equal(t, 20, s.countExecutedWrites())
+}
+
+func TestWaitForABusyShardStartsNoProbe(t *testing.T) {
+	const clientCount, requestCount = 20, 10
+	s := newSimulation(t, 1)
+	s.backend.options.RetryTimeout, s.backend.shards = time.Minute, nil
+	s.backend.adoptTable(s.backend.table)
+	for len(s.clients) < clientCount {
+		c := &simulatedClient{}
+		c.session, s.clients = s.backend.OpenSession(c, &eventloop.Conn{}).(*session), append(s.clients, c)
+	}
+	for _, c := range s.clients {
+		c.waitingOffset, c.session.expectedReplySize = minFullSocketSize, 0
+		for keySlot := range requestCount {
+			s.queueOperation(c, routing.PlainWrite, keySlot)
+		}
+		c.session.RunQueue()
+	}
+	for s.now < time.Minute && s.countExecutedWrites() < clientCount*requestCount {
+		s.runStepsFor(routing.MonitorInterval, 4)
+		require.False(t, slices.ContainsFunc(s.clients, func(c *simulatedClient) bool { return c.session.probe.isActive }), "at %v", s.now)
+	}
+	require.Greater(t, s.now, 4*maxOrphanAge)
+	require.Equal(t, clientCount*requestCount, s.countExecutedWrites())
+}
+
+// The slots below 100 belong to a shard that never answers. The other shard returns after a second.
+func TestCloseProbeBehindAFailedShardTakesNoTimeFromAnother(t *testing.T) {
+	for _, class := range []routing.Class{routing.PlainWrite, routing.DeduplicatedWrite} {
+		for retryTimeout, expected := range map[time.Duration][]string{
+			20 * time.Second: {"+1", "-TRYAGAIN", "+3"},
+			MaxRetryTimeout:  {"-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN"},
+		} {
+			s := newSimulation(t, 1)
+			reply, _, _ := resp.ParseReply([]byte("*2\r\n*3\r\n:0\r\n:99\r\n*2\r\n+node\r\n:2\r\n*3\r\n:100\r\n:16383\r\n*2\r\n+node\r\n:1\r\n"))
+			table, err := routing.ParseTable(reply, "")
+			require.NoError(t, err)
+			s.backend.options.RetryTimeout, s.backend.shards, s.paused, s.failedAddress = retryTimeout, nil, "node:1", "node:2"
+			s.backend.adoptTable(table)
+			c := s.clients[0]
+			c.waitingOffset, c.session.expectedReplySize = minFullSocketSize, 0
+			for _, keySlot := range []int{0, 100, 1, 100} {
+				s.queueOperation(c, class, keySlot)
+			}
+			c.session.RunQueue()
+			s.runFor(time.Second)
+			s.paused = ""
+			s.runFor(retryTimeout + 5*time.Second)
+			require.Len(t, c.listOutcomes(), 4, "the writes to the failed shard must share their timeout")
+			require.Equal(t, expected, c.listOutcomes()[1:], "class %d, retryTimeout %v", class, retryTimeout)
+		}
+	}
+}
+
 func TestCloseProbesKeepTheOrderAndAnswerEveryRequest(t *testing.T) {
 	probeStepCount, outcomeCounts := 0, map[string]int{}
 	for seed := range uint64(200) {
@@ -85,6 +155,7 @@ func TestCloseProbesKeepTheOrderAndAnswerEveryRequest(t *testing.T) {
 			if step == 8000 {
 				s.paused = ""
 			}
+			s.backend.recordOutages()
 			s.backend.checkWatchedSessions()
 			s.runStep(step < 8000)
 		}

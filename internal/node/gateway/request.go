@@ -43,8 +43,8 @@ type request struct {
 
 	// startTime begins the retry timeout. It is the arrival time until hasStarted is set.
 	startTime time.Duration
-	// routeTime is when hasStarted was set.
-	routeTime time.Duration
+	// routeTime is when hasStarted was set, and startDelay what was then added to startTime.
+	routeTime, startDelay time.Duration
 	// weight is the request's share of session.admittedWeight.
 	weight int
 

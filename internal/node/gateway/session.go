@@ -184,6 +184,7 @@ func (s *session) admitRequests() {
 			s.answerWithFailure(r, errFollowsRefusal)
 		case s.backend.table == nil:
 			if s.backend.coarseTime-r.startTime < s.backend.options.RetryTimeout {
+				s.detectOrphan(r) // The first attempt restarts the wait of r.
 				s.backend.awaitingTable[s] = struct{}{}
 				return
 			}

@@ -21,6 +21,8 @@ type shardRoute struct {
 	requiresQuorum bool
 	// timeoutTime is when a request last failed after a long wait for the shard. Only the main route has it.
 	timeoutTime time.Duration
+	// outageTime is when a router of the shard was last in an outage, or was created. Only the main route has it.
+	outageTime time.Duration
 	// fullUntil is fullShardMemory after the last OOM.
 	fullUntil time.Duration
 }
@@ -37,6 +39,7 @@ func (b *backend) newShardRoutes(shard routing.Shard) shardRoutes {
 	routes := shardRoutes{
 		main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
 	}
+	routes.main.outageTime = b.coarseTime
 	routes.main.router.UseLinks(b)
 	routes.main.router.UseWriteLinks(&writeLinkHost{backend: b})
 	return routes

@@ -26,6 +26,8 @@ type simulatedShard struct {
 	paused     string
 	operations []*operation
 	lastStep   int
+	// failedAddress answers nothing, like paused, but no fault changes it.
+	failedAddress string
 	// mayBeFull lets a new write get OOM.
 	mayBeFull bool
 	// link is nil unless the nodes announce a read link.
@@ -109,7 +111,7 @@ func (s *simulatedShard) stepSocket(hasFaults bool) {
 	switch socket := s.sockets[s.random.IntN(len(s.sockets))]; {
 	case hasFaults && s.random.IntN(100) == 0:
 		socket.connection.route.HandleClose(errors.New("reset"))
-	case socket.connection.route.GetAddress() == s.paused:
+	case socket.connection.route.GetAddress() == s.paused || socket.connection.route.GetAddress() == s.failedAddress:
 	case !socket.isOpen:
 		socket.isOpen = true
 		socket.connection.route.HandleOpen()

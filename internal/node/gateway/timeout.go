@@ -16,7 +16,12 @@ func (b *backend) startTimeout(r *request) {
 			r.cancelCause = errLateWrite
 		}
 	}
-	r.hasStarted, r.routeTime, r.startTime = true, b.coarseTime, r.startTime+delay
+	r.hasStarted, r.routeTime, r.startTime, r.startDelay = true, b.coarseTime, r.startTime+delay, delay
+}
+
+// undoTimeoutStart makes startTimeout run again before the next attempt of r.
+func (r *request) undoTimeoutStart() {
+	r.hasStarted, r.startTime, r.startDelay = false, r.startTime-r.startDelay, 0
 }
 
 // recordTimeout follows the failure of r. One that comes soon says nothing about the shard.

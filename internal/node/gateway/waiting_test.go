@@ -23,15 +23,19 @@ func (s *simulation) queueOperation(c *simulatedClient, class routing.Class, key
 }
 
 // runFor injects no fault.
-func (s *simulation) runFor(duration time.Duration) {
+func (s *simulation) runFor(duration time.Duration) { s.runStepsFor(duration, 50) }
+
+// runStepsFor gives the sockets stepCount steps in each routing.MonitorInterval.
+func (s *simulation) runStepsFor(duration time.Duration, stepCount int) {
 	for end := s.now + duration; s.now < end; {
-		for range 50 {
+		for range stepCount {
 			s.stepSocket(false)
 			s.backend.runSessions()
 		}
 		s.advanceTime(routing.MonitorInterval)
 		s.backend.coarseTime = s.now
 		s.backend.visitRouters(func(_ int, router *router) { router.CheckTimeouts() })
+		s.backend.recordOutages()
 		s.backend.checkWatchedSessions()
 	}
 	s.backend.runSessions()

@@ -105,6 +105,13 @@ func (r *Router[P]) GetSearchDuration() time.Duration {
 	return r.search.duration
 }
 
+// IsInOutage reports whether requests wait for a leader that has failed, or has been suspected for outageDelay.
+func (r *Router[P]) IsInOutage() bool {
+	_, isUsable := r.locator.GetLeader()
+	duration := r.GetSearchDuration()
+	return duration >= outageDelay || duration > 0 && !isUsable
+}
+
 // NeedsSlotMap reports whether a search is failing in a way that suggests that the shard has new members.
 func (r *Router[P]) NeedsSlotMap() bool {
 	for _, c := range r.search.probes {
