@@ -8,5 +8,5 @@ The busiest was 164 s behind before the error. No shard was stalled, and the con
 
 **Fix.** One search for the start that all prefixes share skips a record of the background load, in 0.1 us. The same records are checked.
 
-**Test.** `TestConsumerFindsTheShardOfEverySampledKey` covers the selection, and `BenchmarkSkipBackgroundRecord` the cost; no test fails without the fix.
+**Test.** `TestConsumerFindsTheShardOfEverySampledKey` and `TestSampledShardEqualsThatOfASearchForEachPrefix` cover the selection, and `BenchmarkSkipBackgroundRecord` the cost; no test fails without the fix.
 We ran `random` with 64 shards and one seed for about three minutes on 12 overloaded CPUs, once each. Before, the busiest shard was 140 s behind and then trimmed. After, it was about 16 s behind at most, caught up, and P9 passed.

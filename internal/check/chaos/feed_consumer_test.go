@@ -1,7 +1,10 @@
 package chaos
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +32,26 @@ func TestConsumerFindsTheShardOfEverySampledKey(t *testing.T) {
 	for _, key := range []string{"bench:0000012345", "chaos:OTHER1{1}a0", w.commonPrefix + "{64}a0"} {
 		require.Equal(t, -1, w.findSampledShard(formatDebitRecord(key)), key)
 	}
+}
+
+func TestSampledShardEqualsThatOfASearchForEachPrefix(t *testing.T) {
+	w, random := newSampledWorkload(64), rand.New(rand.NewPCG(1, 2))
+	selectedCount := 0
+	const recordCount = 20_000
+	for range recordCount {
+		var record []byte
+		for range random.IntN(5) {
+			prefix := fmt.Sprintf("%s{%d}", w.commonPrefix, random.IntN(2*len(w.shards)))
+			fragments := []string{prefix, prefix[:random.IntN(len(prefix))], prefix[random.IntN(len(prefix)):], `"key":"bench:12"`}
+			record = append(record, fragments[random.IntN(len(fragments))]...)
+		}
+		expected := slices.IndexFunc(w.shards, func(shard *shardWorkload) bool { return bytes.Contains(record, []byte(shard.keyPrefix)) })
+		require.Equal(t, expected, w.findSampledShard(record), "record %q", record)
+		if expected >= 0 {
+			selectedCount++
+		}
+	}
+	require.Greater(t, selectedCount, recordCount/10)
 }
 
 func BenchmarkSkipBackgroundRecord(b *testing.B) {
