@@ -44,6 +44,8 @@ type checker struct {
 	usesUnixExpiry bool
 	// moves is nil unless the shard is part of a moveWorld, which then checks the feed.
 	moves *shardChecker
+	// hasDisabledSlots is true once the scenario has requested an epoch with disabled slots.
+	hasDisabledSlots bool
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 	// hasForked is true after a rollback outside the fault model, which permits conflicts and overlapping leases.

@@ -185,7 +185,7 @@ func (c *cluster) checkFeedKeys(n *node, state *kv.State, applied *committedEntr
 		}
 	}
 	expected, expectedCount := c.states[applied.version], state.CountKeys()
-	if c.moves == nil && state.HasSlotTable() { // The epoch has started with disabled slots, whose keys no consumer may see.
+	if c.hasDisabledSlots && state.HasSlotTable() { // No consumer may see the keys of disabled slots.
 		expected, expectedCount = modelState{}, 0
 	}
 	if values != expected || liveCount != equalCount || liveCount != expectedCount {

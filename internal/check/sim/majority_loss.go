@@ -67,7 +67,7 @@ func (i *faultGenerator) replaceEpoch(disabledSlots ...slot.Range) {
 	}
 	d := &majorityLoss{faultGenerator: i, history: i.findLeader().process.replica.GetHistory(), disabledSlots: disabledSlots}
 	d.members, _ = i.findLeader().process.replica.GetMembership()
-	i.isStopped = false
+	i.isStopped, i.hasDisabledSlots = false, len(disabledSlots) > 0
 	if backup := d.takeBackup(); i.random.drawBool(0.4) && len(disabledSlots) == 0 {
 		d.backup = backup
 	}
