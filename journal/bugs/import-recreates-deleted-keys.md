@@ -18,4 +18,4 @@ That lasts for the retention, so an import that fits today could fill a shard, w
 A `SCAN` that resumes after the source's table has shrunk can repeat keys. The state files of 0.4.0 hold no URL or cluster ID, so they are not found once the `run_id` or the incarnation has changed.
 
 **Test.** `TestNoRepeatRecreatesADeletedKey` and `TestFailedSourceLeavesNoUncertainKey`. The two tests that kill an import now pass the flag, with the same assertions.
-`TestKnownIssueStateOfRelease040IsNotFoundAfterARestore` and `TestKnownIssueResentWriteRecreatesADeletedKey` show two open cases; that of `SCAN` has no test.
+`TestKnownIssueStateOfRelease040IsNotFoundAfterARestore`, `TestKnownIssueResentWriteRecreatesADeletedKey` and `TestKnownIssueResumedScanOfAShrunkSourceRecreatesADeletedKey` show the open cases. No fix of the last was attempted.

@@ -7,6 +7,6 @@
 **Fix.** Each new connection and the end of each scan check both. Each scan also requires the initial count of keys without a TTL, and the initial count of all keys less `expired_keys`, which detects `FLUSHALL` and eviction.
 The state file keeps the first count until a comparison completes, so that the repeat fails too. Each block of a CSV file must have the hash of its first read, because a writer can preserve the size and the time.
 
-**Limits.** Added keys can hide deleted ones in the counts. The loss of keys with a TTL fails the run, but not its repeat.
+**Open.** Added keys can hide deleted ones in the counts: `TestKnownIssueAddedSourceKeyHidesADeletedOne`. The loss of keys with a TTL fails the run, but not its repeat: `TestKnownIssueRepeatedImportAcceptsTheLossOfExpiringKeys`. No fix of either was attempted.
 
 **Test.** `TestImportFailsIfItsSourceLosesKeys` and `TestModificationWithTheSameSizeAndTimeIsDetected`.

@@ -12,4 +12,6 @@ If every volume was restored, `recover` ends the wait, because it uses the admin
 
 **Cost.** One small write for each change of users. Such a start takes up to 2 s longer while a machine is silent.
 
-**Limits.** As on a [wiped machine](wiped-machine-readmits-removed-user.md), the admin and monitor ports admit the admins of the stored users. An unmarked snapshot that includes the identity directory leaves no evidence.
+**Limits.** As on a [wiped machine](wiped-machine-readmits-removed-user.md), the admin and monitor ports admit the admins of the stored users.
+
+**Open.** An unmarked snapshot leaves no evidence if the identity directory is missing or part of it. Its nodes then admit the snapshot's users: `TestKnownIssueUnmarkedSnapshotWithoutAnIdentityDirectoryAdmitsARemovedUser`.

@@ -8,6 +8,6 @@
 
 **Cost.** A stopped cluster without a configuration group needs `--offline` too.
 
-**Limit.** A cluster file from before `init` has no incarnation, so with it and unshared users, an outage still looks like the time before `init`.
+**Open.** A cluster file from before `init` has no incarnation, so with it and unshared users, an outage still looks like the time before `init`: `TestKnownIssueUserCommandWithAClusterFileFromBeforeInitEditsOnlyTheFile`.
 
 **Test.** `TestCommandsChangeNothingWhileTheConfigurationIsUnknown`. The path of `recover` has none.
