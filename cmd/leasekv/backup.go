@@ -80,7 +80,7 @@ DIR/manifest.json exists.`,
 			defer cancel()
 			startTime := time.Now()
 			manifest, err := backup.CreateBackup(ctx, options, outputDirectory)
-			if err == nil {
+			if manifest != nil {
 				fmt.Fprintf(command.OutOrStdout(), "backed up in %v: %s\n", measureElapsed(startTime), manifest.DescribeContents())
 			}
 			return err

@@ -41,7 +41,7 @@ func newGroupNodeCommand() *cobra.Command {
 			options.Cluster, options.Document, options.HasDocumentCache = document.BuildGroup(cluster.RestoreListenHost(base, self.Machine)), document, true
 			options.DocumentCache = cache
 			options.ID, options.DataDirectory, options.Logger = self.ID, cache.GetNodeDirectory(document, self.ID), newLogger(command)
-			return runNodeWithIdentity(command.Context(), options, identityDirectory, formatGroupIdentityName(document, self.Machine))
+			return runNodeWithIdentity(command.Context(), options, identityDirectory, document.FormatGroupIdentityName(self.Machine))
 		},
 	}
 	flags := command.Flags()
@@ -51,9 +51,4 @@ func newGroupNodeCommand() *cobra.Command {
 	registerIdentityFlag(flags, &identityDirectory)
 	registerRecoverFlag(flags, &options.RecoveryID)
 	return command
-}
-
-// formatGroupIdentityName names the identity file of a machine in the group of document, which has an incarnation of its own.
-func formatGroupIdentityName(document *configuration.Document, machineName string) string {
-	return fmt.Sprintf("%s@%v", machineName, document.GetGroupID())
 }

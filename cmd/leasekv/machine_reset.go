@@ -95,7 +95,7 @@ func resetGroupNodes(document *configuration.Document, cluster *topology.Cluster
 	if identityDirectory == identityfile.NoDirectory {
 		return err
 	}
-	path, pathErr := identityfile.GetPath(identityDirectory, cluster.ID, formatGroupIdentityName(document, name))
+	path, pathErr := identityfile.GetPath(identityDirectory, cluster.ID, document.FormatGroupIdentityName(name))
 	if _, statErr := os.Stat(string(path)); statErr == nil {
 		pathErr = path.RemoveFile()
 	}

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -133,6 +135,7 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 	response.ConfigurationStatus, response.Incarnation = h.getStatus(held), members.origin.Load()
 	if query.HasDetails {
 		response.Layout, response.Settings = members.committed.Load(), h.startSettings.WithLiveSettings(held.sharedSettings)
+		response.HasLostGroup = held.encoded == nil && response.Incarnation != nil && h.hasRunFirstGroup(*response.Incarnation)
 	}
 	if query.Known == nil || !query.Known.IsBefore(held.revision) {
 		return response, nil
@@ -146,6 +149,20 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 		response.Document = configuration.EncodeDocument(document)
 	}
 	return response, nil
+}
+
+// hasRunFirstGroup reads the machine's identity directory. The shards' layouts record every later group.
+func (h *documentHolder) hasRunFirstGroup(incarnation raft.HistoryID) bool {
+	options := &h.node.options
+	if options.IdentityFile == "" {
+		return false
+	}
+	first := configuration.Document{ClusterID: options.Cluster.ID, Incarnation: incarnation, Revision: configuration.Revision{Epoch: configuration.FirstEpoch}}
+	path, err := identityfile.GetPath(options.IdentityFile.GetDirectory(), first.ClusterID, first.FormatGroupIdentityName(h.node.self.Machine))
+	if err == nil {
+		_, err = os.Stat(string(path))
+	}
+	return err == nil
 }
 
 // applyDocument replaces the gossip as the source of the other shards' layouts.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
@@ -60,6 +61,30 @@ func TestAdoptReplacesAGroupWhoseDirectoriesWereMovedAway(t *testing.T) {
 	c.startMachines(firstMachines...)
 	c.waitForOutput("the configuration group runs on m1, m2, m3", "adopt")
 	c.requireRestartableGroup(firstMachines...)
+}
+
+// The identity directories prove the first group, and the shards' layouts the second.
+func TestBackupReportsALostConfiguration(t *testing.T) {
+	c := startCluster(t)
+	client := c.getClient()
+	status, err := client.GetStatus(t.Context(), client.GetCluster().Nodes[0])
+	require.NoError(t, err)
+	for _, name := range []string{"first-group", "second-group"} {
+		c.removePath("configuration", firstMachines...)
+		if name == "second-group" {
+			for _, machine := range firstMachines {
+				path, err := identityfile.GetPath(status.Identity.File.GetDirectory(), client.GetCluster().ID, client.GetDocument().FormatGroupIdentityName(machine))
+				require.NoError(t, err)
+				require.NoError(t, path.RemoveFile())
+			}
+		}
+		c.startMachines(firstMachines...)
+		require.Contains(t, c.requireFailure("backup", "--output", c.getPath(name)), "no settings and users")
+		testcluster.RequireSuccess(t, "backup", "verify", c.getPath(name))
+
+		c.waitForOutput("the configuration group runs on m1, m2, m3", "adopt")
+		c.requireSuccess("backup", "--output", c.getPath(name+"-adopted"))
+	}
 }
 
 func TestGroupReturnsWithTheDirectoriesFromBeforeARestore(t *testing.T) {

@@ -57,6 +57,8 @@ type NodeDetails struct {
 	Layout *topology.Layout `json:"layout,omitempty"`
 	// Settings are those in effect.
 	Settings topology.Settings `json:"settings,omitempty"`
+	// HasLostGroup is true if the node has no document, although its machine has run a node of the incarnation's first group.
+	HasLostGroup bool `json:"has_lost_group,omitempty"`
 	// PolledUsersRevision is the highest ?users= of the recent requests, which is how gateways beside applications poll.
 	PolledUsersRevision uint64 `json:"polled_users_revision,omitempty"`
 	// PollCounts counts the requests with ?machine= for each name, which is how the supervisors of spare machines poll.

@@ -81,6 +81,11 @@ func (d *Document) GetGroupID() raft.HistoryID {
 	return raft.ComputeHistoryID(fmt.Appendf(nil, "%s/%v/%d", d.ClusterID, d.Incarnation, d.Revision.Epoch))
 }
 
+// FormatGroupIdentityName names the identity file of a machine in the group, which has an incarnation of its own.
+func (d *Document) FormatGroupIdentityName(machineName string) string {
+	return fmt.Sprintf("%s@%v", machineName, d.GetGroupID())
+}
+
 // ConcernsNodes reports whether a node that has previous needs d. Every node decodes the whole document, so progress
 // does not count, and slots, drains and preferred leaders of other shards count only once no plan changes them any more.
 func (d *Document) ConcernsNodes(previous *Document) bool {

@@ -253,7 +253,9 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: %w", copied.Origin, a.Source, errOtherIncarnation)
 	}
 	document, err := backup.FetchConfiguration(ctx, options)
-	if err != nil {
+	if errors.Is(err, backup.ErrConfigurationLost) {
+		a.Logger.Error("storing a base backup without the configuration", "shard", id.shard, "cause", err)
+	} else if err != nil {
 		return err
 	}
 	if err = a.writer.storeBase(ctx, id, copied, document, file); err == nil {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,17 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
+// ErrConfigurationLost means that a backup holds the data of the shards, but not the document that the cluster once had.
+var ErrConfigurationLost = errors.New("the backup has all data but no settings and users, because no responding machine still has those of the cluster's configuration group: " +
+	"start any machine that is down, or run leasekv adopt and repeat every setting set, and then take another backup")
+
 // addConfiguration takes the newest copy of the document that it finds, because a backup must not depend on the configuration group.
 func (m *Manifest) addConfiguration(ctx context.Context, options Options) error {
 	client, err := waitForDocument(ctx, options.Client)
-	if err != nil || client.GetDocument() == nil {
+	if err != nil {
 		return err
+	} else if client.GetDocument() == nil {
+		return checkNoGroupExisted(ctx, client.WithCluster(client.GetCluster().AdoptIncarnation(cmp.Or(m.Origin, client.GetCluster().Incarnation))))
 	}
 	store, err := adminclient.NewDocumentStore(client)
 	if err != nil {
@@ -28,6 +35,17 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) error 
 	document.Plans = nil
 	m.FormatVersion, m.Configuration = configurationFormatVersion, configuration.EncodeDocument(document)
 	return nil
+}
+
+// checkNoGroupExisted returns ErrConfigurationLost if a responding node has evidence of a configuration group.
+func checkNoGroupExisted(ctx context.Context, client *adminclient.Client) error {
+	responses, _ := client.CollectDetails(ctx, client.GetCluster().Nodes) // Nodes may be down, or of release 0.3.0.
+	for _, response := range responses {
+		if response.HasLostGroup || response.Layout != nil && response.Layout.GroupEpoch != 0 {
+			return ErrConfigurationLost
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // waitForDocument returns a client without a document only if the nodes confirm that the cluster has none.

@@ -37,7 +37,7 @@ func (o Options) reportCopy() {
 }
 
 // CreateBackup writes a backup to directory, which must be new or empty. After an error it removes
-// what it has written. If the process is killed, the directory has no manifest.
+// what it has written, except that ErrConfigurationLost accompanies a manifest. If the process is killed, the directory has no manifest.
 func CreateBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
 	cluster := options.Client.GetCluster()
 	manifest := &Manifest{
@@ -52,11 +52,14 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 	if err = copier.copyAllSlots(ctx); err == nil {
 		err = manifest.addConfiguration(ctx, options)
 	}
-	if err == nil {
+	isConfigurationLost := errors.Is(err, ErrConfigurationLost)
+	if err == nil || isConfigurationLost {
 		err = publishManifest(marker, manifest)
 	}
 	if err != nil {
 		return nil, errors.Join(err, removeBackup(directory, len(manifest.Shards)))
+	} else if isConfigurationLost {
+		return manifest, ErrConfigurationLost
 	}
 	return manifest, nil
 }
