@@ -18,6 +18,7 @@ Two simpler rules were rejected. Without any guess, a client stays on an isolate
 
 **Cost.** `Watch` returns an error after one `request_timeout` instead of four. A client that sends only `Watch`, and whose slot map names a former leader, gets errors for 2 s after that node's start,
 and until its next reload, at most 60 s by default, if that node is cut off. An isolated leader no longer sends its `WATCH` to a follower.
+In one run each, such a client paused for 2.1 s in a rolling restart, where 0.4.0 had no pause, and for 58 s instead of 1 s when a node was isolated just after its transfer. A client that also reads had no pause in either.
 
 **Tests.** `TestWatchOfGoRedisGetsNoRedirectCycleAndNoRetriedError`, `TestStartedNodeRedirectsNoWatchThatMayBeALastAttempt`.
 

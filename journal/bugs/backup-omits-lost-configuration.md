@@ -1,0 +1,11 @@
+# A backup succeeded after every machine had lost the configuration
+
+**Found by** a model checker of [the fix for backups in an outage](backup-omits-configuration-after-outage.md). A restore of that backup has the cluster file's `request_id_retention` instead of the changed one.
+
+**Cause.** A majority without a document was taken for a cluster that never had a configuration group.
+
+**Fix.** The command asks the nodes for evidence of a group: the identity file of the first one, or a `GroupEpoch` in a shard's layout. With evidence, it completes the backup and exits with 1. The archiver stores its base and logs an error.
+
+**Limits.** Nodes of 0.4.0 report only the layout. No evidence remains if the identity directories are lost too, and the group has never changed a layout. The manifest does not record the loss.
+
+**Test.** `TestBackupReportsALostConfiguration`.
