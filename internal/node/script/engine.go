@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 
 	lua "github.com/yuin/gopher-lua"
 
@@ -136,9 +137,14 @@ func (e *Engine) RunScript(output []byte, call *Call) (extended []byte, hasFaile
 		return resp.AppendError(output, "ERR "+e.budget.err.Error()), true
 	case err != nil:
 		return appendScriptError(output, message), true
+	case extended[len(output)] == '-' && raisedErrorPattern.Match(extended[len(output):]):
+		return append(extended[:len(extended)-len("\r\n")], ".\r\n"...), false
 	}
 	return extended, false
 }
+
+// raisedErrorPattern matches the end of a raised error, from which the Go client concludes that the script's writes are undone.
+var raisedErrorPattern = regexp.MustCompile(` script: [0-9a-f]{40}\r\n$`)
 
 func (e *Engine) newStringList(state *lua.LState, items [][]byte) *lua.LTable {
 	e.chargeMemory(state, len(items)*elementSize/2)
