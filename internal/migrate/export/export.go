@@ -58,17 +58,27 @@ func GetHoldPath(path string) string { return strings.TrimSuffix(path, ".csv") +
 
 // WriteFile creates the file at path, after that of GetHoldPath, once they are complete and verified.
 func WriteFile(ctx context.Context, options Options, path string) (Summary, error) {
+	e := exporter{Options: options, directory: path + ".partial"}
+	joinedPath := filepath.Join(e.directory, "joined.csv")
+	// Only a run that has ended between its two renames leaves the joined keys without the joined holds.
+	hasOwnHoldFile := func() bool {
+		return hasFile(joinedPath) && !hasFile(GetHoldPath(joinedPath)) && hasFile(GetHoldPath(path))
+	}
 	for _, outputPath := range []string{path, GetHoldPath(path)} {
-		if _, err := os.Lstat(outputPath); err == nil {
+		if hasFile(outputPath) && (outputPath == path || !hasOwnHoldFile()) {
 			return Summary{}, fmt.Errorf("the output file %s already exists", outputPath)
 		}
 	}
-	e := exporter{Options: options, directory: path + ".partial"}
 	lock, err := e.lockDirectory()
 	if err != nil {
 		return Summary{}, err
 	}
 	defer lock.Close()
+	if hasOwnHoldFile() {
+		if err := os.Rename(GetHoldPath(path), GetHoldPath(joinedPath)); err != nil {
+			return Summary{}, err
+		}
+	}
 	parts, err := e.exportAllSlots(ctx)
 	e.shardCount = len(parts)
 	if err != nil && !e.isLive {
@@ -76,10 +86,9 @@ func WriteFile(ctx context.Context, options Options, path string) (Summary, erro
 	} else if err != nil {
 		return Summary{}, fmt.Errorf("%w\nthe export is incomplete; --resume continues it from %s", err, e.directory)
 	}
-	joinedPath := filepath.Join(e.directory, "joined.csv")
 	total, err := sumParts(parts)
 	if err == nil {
-		err = errors.Join(e.joinParts(joinedPath, csvfile.ExportHeader, "csv"), e.joinParts(GetHoldPath(joinedPath), csvfile.HoldHeader, holdExtension))
+		err = errors.Join(e.joinParts(GetHoldPath(joinedPath), csvfile.HoldHeader, holdExtension), e.joinParts(joinedPath, csvfile.ExportHeader, "csv"))
 	}
 	if err == nil {
 		err = verifyFile(ctx, joinedPath, total.KeyCount)
@@ -97,6 +106,11 @@ func WriteFile(ctx context.Context, options Options, path string) (Summary, erro
 		return total, err
 	}
 	return total, e.removeParts()
+}
+
+func hasFile(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 func (e exporter) removeParts() (err error) {
