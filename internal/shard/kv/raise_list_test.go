@@ -168,3 +168,16 @@ func TestExportThatBeganAtAnOlderFeatureVersionGetsNoRaiseCursor(t *testing.T) {
 	raiseAndPostpone("after-", 100*holdDuration)
 	require.Equal(t, 2, move.source.CountHolds(), "the hold and its cursor")
 }
+
+// journal/bugs/raise-from-before-upgrade.md.
+func TestKnownIssueRaiseFromBeforeTheUpgradeIsForgottenWhileItsHoldIsOpen(t *testing.T) {
+	state, hold, raise := newTestState(t, 1), newHold(0, "hotel"), newHold(0, "night")
+	state.TrackChanges(raft.Position{Term: 1, Index: 1}, raft.FeatureVersionCorrections-1)
+	applyCommand(t, state, hold)
+	raise.TargetID, raise.TTL, raise.Amount = hold.RequestID, 0, 1
+	require.True(t, applyCommand(t, state, raise).IsApproved)
+	state.TrackChanges(raft.Position{Term: 1, Index: 2}, raft.FeatureVersionCorrections)
+	state.AdvanceTime(raft.LogTime(holdDuration) - 1)
+	require.Equal(t, 1, state.CountHolds())
+	require.Zero(t, applyCommand(t, state, newSettlement(OpVoid, raise)).Payment.Released, "the correct result is 1")
+}
