@@ -100,8 +100,8 @@ func (f *archiveFlags) describeRefusal(err error) error {
 	return fmt.Errorf("archive %s: %w\nnothing was modified; leasekv archive check lists the times that can be restored", f.location, err)
 }
 
-// replayArchive writes the state at --time to directory.
-func (f *archiveFlags) replayArchive(ctx context.Context, command *cobra.Command, directory string, concurrency int) (*backup.Backup, error) {
+// replayArchive writes the state at --time to unlinked files in --work-dir.
+func (f *archiveFlags) replayArchive(ctx context.Context, command *cobra.Command, concurrency int) (*backup.Backup, error) {
 	startTime := time.Now()
 	selection, err := f.selectTime(ctx)
 	if err != nil {
@@ -111,7 +111,7 @@ func (f *archiveFlags) replayArchive(ctx context.Context, command *cobra.Command
 	if !command.Flags().Changed("concurrency") {
 		concurrency = runtime.GOMAXPROCS(0)
 	}
-	source, err := selection.WriteBackup(ctx, directory, concurrency)
+	source, err := selection.WriteBackup(ctx, f.workDirectory, concurrency)
 	if err == nil {
 		fmt.Fprintf(command.OutOrStdout(), "replayed in %v, with every write acknowledged before %v: %s\n",
 			measureElapsed(startTime), selection.CompleteTime, source.Manifest.DescribeContents())

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,16 +42,12 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			if archived.location == "" {
 				source, err = openBackup(command, inputDirectory)
 			} else {
-				var replayDirectory string
-				if replayDirectory, err = os.MkdirTemp(archived.workDirectory, "leasekv-restore-"); err != nil {
-					return fmt.Errorf("--work-dir: %w", err)
-				}
-				defer os.RemoveAll(replayDirectory)
-				source, err = archived.replayArchive(command.Context(), command, replayDirectory, flags.concurrency)
+				source, err = archived.replayArchive(command.Context(), command, flags.concurrency)
 			}
 			if err != nil {
 				return err
 			}
+			defer source.Close()
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			configured := options.Client

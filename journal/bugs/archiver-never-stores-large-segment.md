@@ -8,3 +8,6 @@ An attempt now also gets the time of its upload at 128 KiB/s. The transport stil
 
 Test: `TestLargeSegmentIsStoredOverASlowLink`.
 Cost: A stop of the archiver waits for such an upload.
+
+**Later,** a model tester of the tools saw a segment time out on every attempt over a link near that rate, which bases shared. Each attempt that times out now doubles the timeout, up to 64 times. A stop still waits only for the initial one.
+Test: `TestSegmentTimeoutGrowsUntilTheLinkSuffices`.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const (
@@ -34,6 +34,8 @@ const (
 	// One attempt to store a segment may take segmentTimeout, plus the time of its upload at minUploadRate bytes a second.
 	segmentTimeout = 20 * time.Second
 	minUploadRate  = 128 << 10
+	// Each attempt that times out doubles the timeout, up to this factor, because the link may be narrower or shared with bases.
+	maxTimeoutFactor = 64
 )
 
 // Options configures an Archiver.
@@ -154,15 +156,21 @@ func (a *Archiver) writeSegments(ctx context.Context) error {
 	}
 }
 
-// flushSegment finishes its attempt even if ctx ends.
+// flushSegment continues its attempt for up to the initial timeout after ctx has ended.
 func (a *Archiver) flushSegment(ctx context.Context, retries bool) error {
 	s, err := a.writer.takeSegment(getCurrentTime)
 	if err != nil {
 		return err
 	}
-	for timeout := segmentTimeout + time.Duration(s.data.Len()/minUploadRate)*time.Second; ; {
+	initialTimeout := segmentTimeout + time.Duration(s.data.Len()/minUploadRate)*time.Second
+	for timeout := initialTimeout; ; {
 		attemptCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+		stopWatching := context.AfterFunc(ctx, func() { time.AfterFunc(initialTimeout, cancel) })
 		err := a.writer.storeSegment(attemptCtx, s)
+		if attemptCtx.Err() != nil {
+			timeout = min(2*timeout, maxTimeoutFactor*initialTimeout)
+		}
+		stopWatching()
 		cancel()
 		if err == nil || !retries || errors.Is(err, errOtherWriter) {
 			return err
@@ -228,7 +236,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 		return err
 	}
 	defer a.copySlots.Release(1)
-	file, err := createUnlinkedFile(a.WorkDirectory)
+	file, err := vfs.CreateUnlinkedFile(a.WorkDirectory)
 	if err != nil {
 		return err
 	}
@@ -245,7 +253,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 		a.writer.recordBase(skipped, 0)
 		return nil
 	}
-	copied, err := backup.CopyShard(ctx, options, id.shard, fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+	copied, err := backup.CopyShard(ctx, options, id.shard, vfs.GetDescriptorPath(file))
 	if err != nil {
 		return err
 	}
@@ -283,16 +291,4 @@ func (a *Archiver) watchForLosses(ctx context.Context) {
 			a.Logger.Warn("the check for lost objects has failed", "error", err)
 		}
 	}
-}
-
-// createUnlinkedFile returns a temporary file that does not outlast a killed process, because its data is not encrypted.
-func createUnlinkedFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(directory, "leasekv-archive-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }

@@ -113,7 +113,7 @@ func (s *Selection) replaySpans(ctx context.Context, part *lineage, state *kv.St
 	return nil
 }
 
-// WriteBackup replays the shards in parallel, and writes their states as a temporary backup to the empty directory.
+// WriteBackup replays the shards in parallel, and writes their states as a temporary backup to unlinked files in directory.
 func (s *Selection) WriteBackup(ctx context.Context, directory string, concurrency int) (*backup.Backup, error) {
 	manifest := &backup.Manifest{
 		ClusterID: s.ClusterID, Origin: s.Origin, StartTime: time.UnixMilli(int64(s.CompleteTime)).UTC(), Shards: make([]backup.ShardSummary, len(s.parts)),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // Selection holds a base for each slot, and local copies of the records that follow it. Call Close to free those.
@@ -117,7 +118,7 @@ func (s *Selection) spoolSegments(ctx context.Context, roots []lineage, interval
 			}
 			if s.spools[c] == nil && (hasBase && next.number >= firstNeeded || len(part.events) > 0) {
 				s.spools[c] = &spool{}
-				s.spools[c].file, err = createUnlinkedFile(workDirectory)
+				s.spools[c].file, err = vfs.CreateUnlinkedFile(workDirectory)
 			}
 			if s.spools[c] != nil && err == nil {
 				err = s.spools[c].addSection(part, c.completeTime, next.time)

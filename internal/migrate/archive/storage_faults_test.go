@@ -2,9 +2,14 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -110,4 +115,96 @@ func TestRefusedReadAtTheStartIsNotReportedAsDamage(t *testing.T) {
 	_, err := h.openWriter(h.ctx, testSource)
 	require.ErrorIs(t, err, fs.ErrPermission)
 	require.NotContains(t, err.Error(), "delete")
+}
+
+func TestSegmentTimeoutGrowsUntilTheLinkSuffices(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		h.Store = slowStore{h.Store, minUploadRate / 8}
+		h.writer.pending[0] = &section{records: make([]byte, 8<<20), size: 8 << 20}
+		archiver := &Archiver{writer: h.writer}
+		archiver.Logger = slog.New(slog.DiscardHandler)
+		ctx, cancel := context.WithTimeout(h.ctx, time.Hour)
+		defer cancel()
+		require.NoError(t, archiver.flushSegment(ctx, true))
+	})
+}
+
+func TestReplayedBackupLeavesNoFile(t *testing.T) {
+	h, directory := newHarness(t), t.TempDir()
+	h.writeSample()
+	selection, err := h.SelectInterval(h.ctx, Interval{Latest, Latest}, directory)
+	require.NoError(t, err)
+	defer selection.Close()
+	_, err = selection.WriteBackup(h.ctx, directory, 2)
+	require.NoError(t, err)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+// overwritingStore is an S3 service that ignores If-None-Match.
+type overwritingStore struct{ objectstore.Store }
+
+func (s overwritingStore) CreateObject(ctx context.Context, name string, input io.Reader, size int64) error {
+	return errors.Join(s.DeleteObject(ctx, name), s.Store.CreateObject(ctx, name, input, size))
+}
+
+func TestSecondWriterIsDetectedWithoutConditionalWrites(t *testing.T) {
+	h := newHarness(t)
+	h.Store = overwritingStore{h.Store}
+	h.synchronizeArchive(0)
+	first := h.writer
+	h.restartWriter()
+	h.synchronizeArchive(0)
+	h.writer = first
+	require.ErrorIs(t, first.storeSegment(h.ctx, h.takeSegment()), errOtherWriter)
+}
+
+// racingStore stands for a segment that the other writer stores just after the check for it.
+type racingStore struct {
+	objectstore.Store
+	harness *harness
+}
+
+func (s racingStore) CheckObject(ctx context.Context, name string) error {
+	if name == formatSegmentName(s.harness.writer.lastSegment+1) {
+		return fs.ErrNotExist
+	}
+	return s.Store.CheckObject(ctx, name)
+}
+
+// The refusals are the known issue of journal/bugs/archivers-overwrite-segments.md. No restore may be wrong.
+func TestKnownIssueRacingWritersLeaveGapsWithoutConditionalWrites(t *testing.T) {
+	restoredCount, refusedCount := 0, 0
+	for seed := range uint64(40) {
+		h, random := newHarness(t), rand.New(rand.NewPCG(seed, 0))
+		h.Store = racingStore{overwritingStore{h.Store}, h}
+		h.setValue("a", "0")
+		h.setValue("b", "0")
+		first := h.writer
+		if seed%2 == 0 { // The second writer continues the chains of the first.
+			h.synchronizeArchive(0)
+		}
+		h.restartWriter()
+		writers, expected := []*writer{first, h.writer}, map[Time][]uint64{}
+		for step := range 30 {
+			if h.writer = writers[random.IntN(2)]; random.IntN(3) == 0 {
+				h.setValue([]string{"a", "b"}[random.IntN(2)], strconv.Itoa(step))
+			}
+			h.synchronizeArchive(h.now - Time(random.IntN(20)))
+			expected[h.now] = h.getHashes()
+		}
+		for target, hashes := range expected {
+			if actual, err := h.restoreHashes(target); err != nil {
+				refusedCount++
+			} else {
+				restoredCount++
+				require.Equal(t, hashes, actual, "seed %d, time %v", seed, target)
+			}
+		}
+	}
+	t.Logf("%d times were restored, and %d refused", restoredCount, refusedCount)
+	require.Positive(t, restoredCount)
+	require.Positive(t, refusedCount)
 }

@@ -16,7 +16,7 @@ func (b *Backup) findRequiredVersion() (version raft.FeatureVersion, err error) 
 		version = raft.FeatureVersionConfiguration
 	}
 	for _, shard := range b.findShards(slot.NewFullSet()) {
-		fileVersion, err := readRequiredVersion(getShardPath(b.Directory, shard))
+		fileVersion, err := readRequiredVersion(b.getFilePath(shard))
 		if err != nil {
 			return 0, fmt.Errorf("read shard %d of the backup: %w", shard, err)
 		}

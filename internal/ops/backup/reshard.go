@@ -22,7 +22,7 @@ const chunkSize = 256 << 10
 // readSlots passes a shard file with the data of slots to consume.
 func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
 	if shards := b.findShards(slots); len(shards) == 1 && slices.Equal(b.slotMap.GetSlots(shards[0]), slots) && !b.Manifest.statesSlots() {
-		file, err := os.Open(getShardPath(b.Directory, shards[0]))
+		file, err := os.Open(b.getFilePath(shards[0]))
 		if err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*k
 	}
 	var cursors []*recordCursor
 	for _, shard := range shards {
-		file, err := os.Open(getShardPath(b.Directory, shard))
+		file, err := os.Open(b.getFilePath(shard))
 		if err != nil {
 			return err
 		}
