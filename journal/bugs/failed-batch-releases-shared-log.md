@@ -8,5 +8,5 @@ In that time it reported that it needed no earlier log, and the log with its las
 **Fix.** If a batch fails while a grant is named or being named, the process releases no log, and does not call its directory complete. The next start releases them.
 
 **Tests.** `TestFailedBatchReleasesNoSharedLogThatARestartNeeds` fails without the fix, and the seed passes.
-On processes, `RLIMIT_FSIZE` made the writes of three nodes fail, and their gateways were killed 0.8 s after the last write. With 0.4.0 and 60695859, all three lost their shared log, and the shard needed `recover`. With the fix none did.
+On processes, `RLIMIT_FSIZE` made the writes of three nodes fail, and their gateways were killed 0.8 s after the last write. With 0.4.0 and 60695859, one to three nodes lost their shared log, and with three the shard needed `recover`. With the fix none did in three runs.
 No run lost a write. A node stores its commit, and so its entries, about 200 ms after the last write. With the kill before that, at most two of the three nodes lost their log.
