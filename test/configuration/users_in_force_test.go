@@ -2,6 +2,7 @@ package configuration
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -34,6 +35,12 @@ func (c *cluster) formatLaterUsers(content string, removedNames ...string) strin
 // waitForHTTPStatus requests path of an admin or monitor port as user.
 func (c *cluster) waitForHTTPStatus(expected, port int, path, user string) {
 	c.t.Helper()
+	c.waitForHTTPResponse(expected, "", port, path, user)
+}
+
+// waitForHTTPResponse is waitForHTTPStatus, and also expects a body that contains expectedText.
+func (c *cluster) waitForHTTPResponse(expected int, expectedText string, port int, path, user string) {
+	c.t.Helper()
 	files := security.Directory(c.getPath("operator/security"))
 	login, err := credentials.NewFileSource(files.GetAuthorityFile(), user, files.GetSecretFile(user))()
 	require.NoError(c.t, err)
@@ -48,10 +55,11 @@ func (c *cluster) waitForHTTPStatus(expected, port int, path, user string) {
 			return err
 		}
 		defer response.Body.Close()
-		if response.StatusCode != expected {
-			return fmt.Errorf("port %d, user %s: expected status %d, actual %d", port, user, expected, response.StatusCode)
+		body, err := io.ReadAll(response.Body)
+		if response.StatusCode != expected || !strings.Contains(string(body), expectedText) {
+			return fmt.Errorf("port %d, user %s: expected status %d and %q, actual %d and %.100q", port, user, expected, expectedText, response.StatusCode, body)
 		}
-		return nil
+		return err
 	})
 }
 
@@ -219,4 +227,18 @@ func TestRemovalOfTheOperatorFailsOnlyForAMachineThatCannotStoreIt(t *testing.T)
 	address := c.getClient().GetCluster().GetMachineNodes("m3")[0].GetClientAddress()
 	require.Contains(t, c.requireFailure("user", "remove", "admin"), "unconfirmed machines (m3)")
 	c.waitForReply("WRONGPASS", address, "admin", "PING")
+}
+
+func TestGatewayCheckFailsOnARestoredMachineThatHearsNoOther(t *testing.T) {
+	c, _ := startClusterWithUsers(t)
+	cluster := c.getClient().GetCluster()
+	monitorPort, _ := cluster.FindMonitorPort("m3")
+	c.requireSuccess("user", "add", "later", "read-only") // Every machine then has the document.
+	require.NoError(t, c.supervisors["m3"].Stop())        // Its nodes release their directories before it exits.
+	c.killMachines("m1", "m2")
+	testcluster.RequireSuccess(t, "mark-restored", "--data-dir", c.getPath("m3"))
+	c.startMachines("m3")
+	c.waitForHTTPResponse(http.StatusServiceUnavailable, "receives no message", monitorPort, adminapi.GatewayCheckPath, "admin")
+	c.startMachines("m1", "m2")
+	c.waitForHTTPStatus(http.StatusOK, monitorPort, adminapi.GatewayCheckPath, "admin")
 }

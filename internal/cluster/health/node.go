@@ -43,6 +43,16 @@ func FindUnready(status *adminapi.NodeStatus) Kind {
 	return listOwnProblems(status).SelectCauses().FindUnready()
 }
 
+// IsIsolated reports whether the problem of the node is Isolated, or a recovery that has the same cause. status may be nil.
+func IsIsolated(status *adminapi.NodeStatus) bool {
+	kind := FindUnready(status)
+	return kind == Isolated || kind == Recovering && hearsNoPeer(status)
+}
+
+func hearsNoPeer(status *adminapi.NodeStatus) bool {
+	return status.Conditions.NeedsPeers && len(status.Conditions.HeardPeers) == 0
+}
+
 // ListProblems returns the problems that the status of a node shows: its own and, on a leader, those of its followers.
 func ListProblems(status *adminapi.NodeStatus) Problems {
 	return append(listOwnProblems(status), listPeerProblems(status)...).SelectCauses()
@@ -97,7 +107,7 @@ func (p *Problems) addRoleProblem(status *adminapi.NodeStatus) {
 		p.AddProblem(Recovering, state.ID, "node %d may have been rolled back, and waits for an answer from every voter")
 	case state.IsLogObsolete:
 		p.AddProblem(OldEpoch, state.ID, "node %d awaits the data of epoch %d", state.Epoch)
-	case status.Conditions.NeedsPeers && len(status.Conditions.HeardPeers) == 0:
+	case hearsNoPeer(status):
 		p.AddProblem(Isolated, state.ID, "node %d receives no message from any peer")
 	case isLeader(status) && !status.IsServing():
 		p.AddProblem(NoLease, state.ID, "leader %d cannot renew its lease")

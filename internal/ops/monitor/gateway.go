@@ -45,7 +45,7 @@ func (h *handler) checkGateway() error {
 		return errors.New("the gateway has no slot map")
 	case !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !node.IsDrained }):
 		return errors.New("the machine is drained or has no nodes")
-	case !slices.ContainsFunc(h.samples.getValue(), func(sample nodeSample) bool { return health.FindUnready(sample.status) != health.Isolated }):
+	case !slices.ContainsFunc(h.samples.getValue(), func(sample nodeSample) bool { return !health.IsIsolated(sample.status) }):
 		return errors.New("the machine receives no message from any other")
 	}
 	return nil
