@@ -5,7 +5,7 @@ Of five voters, one was down and three rebooted with such directories. They hear
 
 **Cause.** A node that waits for every voter recovers through a leader after an election timeout. It did so even if no majority could finish that, and a recovering node never votes again by itself.
 
-**Fix.** A node with an unproved log end recovers only if the leader and the voters that have answered without a suspicion are a majority. Until then it keeps probing them.
+**Fix.** A node with an unproved log end recovers only if the leader and the voters that have answered without a suspicion are a majority. Until then it keeps probing them, [for a limited time](unproved-node-misses-new-voters.md).
 
 **Test.** The simulator's `checkRebootsBesideALeader`, which also requires the recovery where such a majority exists.
 

@@ -56,6 +56,11 @@ func (g *restartGuard) lacksRecoveryQuorum() bool {
 	if !g.state.IsRollbackSuspected || !g.check.isLogEndUnproved {
 		return false
 	}
+	// A leader that has outlasted its quorum deadline and this node's promise has a majority without this node. The log may
+	// lack those voters, and gets no entries while this node acknowledges nothing.
+	if g.now.Raw.Sub(g.check.start) >= 2*g.config.Timing.ElectionTimeout+g.config.RequestTimeout {
+		return false
+	}
 	membership, count := g.log.getMembership(), 0
 	for _, member := range membership {
 		// A leader answers that it cannot vote.

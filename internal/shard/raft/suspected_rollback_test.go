@@ -2,6 +2,7 @@ package raft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,21 @@ func TestUnprovedLogEndNeedsAnAnswerFromEveryVoter(t *testing.T) {
 	}
 	core.AdvanceTimers(now)
 	require.False(t, core.state.IsRollbackSuspected)
+}
+
+// The log of node 1 lacks the replacement of node 3, so the voters that it knows can never be a majority.
+func TestUnprovedLogEndRecoversOnceItsLeaderOutlastsTheQuorumTimeout(t *testing.T) {
+	state, timing := HardState{Term: 1}, NewDefaultTiming()
+	core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: timing, RequestTimeout: timing.ElectionTimeout / 2}, state, clock.Reading{})
+	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+	core.DistrustLogEnd()
+	for round := range Round(6) {
+		require.False(t, core.state.IsRecovering, "before round %d", round)
+		instant := clock.Instant(0).Add(time.Duration(round) * timing.ElectionTimeout / 2)
+		now := clock.Reading{Raw: instant, Boot: instant}
+		request := &Append{Round: round + 1, MaxPromise: timing.ElectionTimeout, Previous: Position{Index: 100, Term: 1}, Commit: 100}
+		core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: 1, Append: request})
+		core.AdvanceTimers(now)
+	}
+	require.True(t, core.state.IsRecovering)
 }
