@@ -16,6 +16,14 @@ The simulator runs the ranking of copies and starts epochs with disabled slots, 
 - `restore --shard` refuses while the former owner of its slots has no leader and may hold an earlier copy. The reassignment needed that leader before too.
 - Both commands refuse if only a node of 0.4.0 could disable the slots or state its last change, and ask for its upgrade.
 
+## Open: a needless refusal after the loss of a whole shard
+
+With five of six machines lost, `recover --remove-unreachable` refuses the surviving shard even if no slot has ever moved. Release 0.4.0 recovered it.
+No file of the survivor can prove the absence of a move: runs A and B below leave it the same files, and in run B the slots' owner may only be cut off.
+The operator starts the lost shard's machines on empty directories, which `restore --shard` needs too. That also worked on new hosts, with their addresses in the cluster file.
+The refusal had also offered to recover that shard in the same command, which is impossible without a member. It now states that condition.
+`TestKnownIssueRecoverNeedsTheMachinesOfALostShardAlthoughNoSlotHasMoved` shows the refusal and follows its advice.
+
 ## Open: every machine that knew of the move is lost or removed
 
 The shard then serves its old copy, and `recover` has reported that every later write may be lost. The result is wrong beyond that if the slots' owner still runs or returns: on removed machines, or on

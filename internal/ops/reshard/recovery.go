@@ -62,7 +62,8 @@ func CheckRecoveredSlots(ctx context.Context, client *adminclient.Client, seeds 
 	if len(silentMachines) > 0 && !precedesAllMoves(ctx, client, document) {
 		for _, seed := range seeds {
 			result.Obstacles[seed.Shard] = fmt.Errorf("machines that do not respond (%s) may know of a slot move that the log of node %d lacks: start them, on empty "+
-				"directories if their disks are lost, or remove them by recovering their shards in the same command with --remove-unreachable", strings.Join(silentMachines, ", "), seed.ID)
+				"directories if their disks are lost, and repeat this command; --remove-unreachable exempts them only if the same command recovers "+
+				"one of their shards, which needs a member that responds with data", strings.Join(silentMachines, ", "), seed.ID)
 		}
 	}
 	return result, nil
