@@ -7,6 +7,9 @@ const (
 	minFullSocketSize = 16 << 10
 	// resetTimeout is the time within which a closed client answers a reply with a reset, also through a proxy.
 	resetTimeout = 250 * time.Millisecond
+	// minSilenceProbeInterval separates a probe from the next one that a silent leader starts. A slow shard is silent before each
+	// reply, so a session would otherwise execute one write in each probe while other sessions keep the shard busy.
+	minSilenceProbeInterval = time.Minute
 )
 
 // closeProbe finds a close whose FIN is behind more input than the socket holds. Only a reply provokes the reset that shows it.
@@ -18,6 +21,8 @@ type closeProbe struct {
 	hasReplied bool
 	// time is that of the last reply of the session, or of the end of the last probe.
 	time time.Duration
+	// intervalEndTime is minSilenceProbeInterval after the end of the last probe.
+	intervalEndTime time.Duration
 }
 
 func (p *closeProbe) recordOutput(now time.Duration) {
@@ -49,7 +54,8 @@ func (r *request) hasWaitedInOutage() bool {
 		return false
 	}
 	index, _ := b.findShardIndex(r)
-	return b.shards[index].main.outageTime >= endTime
+	route := b.shards[index].main
+	return route.failureTime >= endTime || route.outageTime >= max(endTime, s.probe.intervalEndTime)
 }
 
 // recordOutages runs every routing.MonitorInterval.
@@ -57,6 +63,9 @@ func (b *backend) recordOutages() {
 	b.visitRouters(func(index int, router *router) {
 		if router.IsInOutage() {
 			b.shards[index].main.outageTime = b.coarseTime
+		}
+		if router.HasFailedLeader() {
+			b.shards[index].main.failureTime = b.coarseTime
 		}
 	})
 }
@@ -70,7 +79,7 @@ func (s *session) checkCloseProbe() {
 	if !s.probe.hasReplied || s.backend.coarseTime-s.probe.time < resetTimeout {
 		return
 	}
-	s.probe = closeProbe{time: s.backend.coarseTime}
+	s.probe = closeProbe{time: s.backend.coarseTime, intervalEndTime: s.backend.coarseTime + minSilenceProbeInterval}
 	for r := s.head; r != s.nextAdmitted; r = r.next {
 		requests := []*request{r}
 		if r.fanOut != nil {

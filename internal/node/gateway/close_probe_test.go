@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -166,4 +167,51 @@ func TestCloseProbesKeepTheOrderAndAnswerEveryRequest(t *testing.T) {
 	}
 	t.Log(probeStepCount, outcomeCounts)
 	require.Positive(t, probeStepCount)
+}
+
+// The shard's replies are a second apart, which the router cannot distinguish from an outage.
+func TestSlowShardStartsOneProbeInEachInterval(t *testing.T) {
+	const requestCount = 100
+	s := newSimulation(t, 1)
+	s.backend.options.RetryTimeout, s.backend.shards = MaxRetryTimeout, nil
+	s.backend.adoptTable(s.backend.table)
+	c := s.clients[0]
+	c.waitingOffset, c.session.expectedReplySize = minFullSocketSize, 0
+	for keySlot := range requestCount {
+		s.queueOperation(c, routing.PlainWrite, keySlot)
+	}
+	c.session.RunQueue()
+	probeCount := 0
+	for tick := 1; s.now < MaxRetryTimeout && !c.session.IsEmpty(); tick++ {
+		stepCount, wasActive := 0, c.session.probe.isActive
+		if tick%int(time.Second/routing.MonitorInterval) == 0 {
+			stepCount = 50
+		}
+		if s.runStepsFor(routing.MonitorInterval, stepCount); c.session.probe.isActive && !wasActive {
+			probeCount++
+		}
+	}
+	require.Equal(t, 1, probeCount)
+	require.Equal(t, requestCount, s.countExecutedWrites())
+}
+
+func TestSecondOutageStartsAProbeAfterAFailureOrTheInterval(t *testing.T) {
+	for _, hasFailed := range []bool{true, false} {
+		s, c := holdPipeline(t, routing.PlainWrite, 20, minFullSocketSize)
+		c.waitingOffset = 0
+		s.runFor(3 * time.Second)
+		require.True(t, c.session.IsEmpty())
+		if hasFailed {
+			s.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(io.EOF) })
+		} else {
+			s.runFor(minSilenceProbeInterval)
+		}
+		s.paused, c.waitingOffset = s.leader, c.inputOffset+2*minFullSocketSize
+		for keySlot := range 20 {
+			s.queueOperation(c, routing.PlainWrite, keySlot)
+		}
+		c.session.RunQueue()
+		s.runFor(time.Second)
+		require.True(t, c.session.probe.isActive, "hasFailed %v", hasFailed)
+	}
 }

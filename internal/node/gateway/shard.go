@@ -21,8 +21,9 @@ type shardRoute struct {
 	requiresQuorum bool
 	// timeoutTime is when a request last failed after a long wait for the shard. Only the main route has it.
 	timeoutTime time.Duration
-	// outageTime is when a router of the shard was last in an outage, or was created. Only the main route has it.
-	outageTime time.Duration
+	// outageTime is when a router of the shard was last in an outage, or was created, and failureTime when one last had a failed leader.
+	// Only the main route has them.
+	outageTime, failureTime time.Duration
 	// fullUntil is fullShardMemory after the last OOM.
 	fullUntil time.Duration
 }

@@ -107,9 +107,13 @@ func (r *Router[P]) GetSearchDuration() time.Duration {
 
 // IsInOutage reports whether requests wait for a leader that has failed, or has been suspected for outageDelay.
 func (r *Router[P]) IsInOutage() bool {
+	return r.GetSearchDuration() >= outageDelay || r.HasFailedLeader()
+}
+
+// HasFailedLeader reports whether requests wait for the successor of a leader that has closed its connection or redirected them.
+func (r *Router[P]) HasFailedLeader() bool {
 	_, isUsable := r.locator.GetLeader()
-	duration := r.GetSearchDuration()
-	return duration >= outageDelay || duration > 0 && !isUsable
+	return !isUsable && r.GetSearchDuration() > 0
 }
 
 // NeedsSlotMap reports whether a search is failing in a way that suggests that the shard has new members.
