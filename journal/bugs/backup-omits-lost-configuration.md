@@ -6,6 +6,6 @@
 
 **Fix.** The command asks the nodes for evidence of a group: the identity file of the first one, or a `GroupEpoch` in a shard's layout. With evidence, it completes the backup and exits with 1. The archiver stores its base and logs an error.
 
-**Limits.** Nodes of 0.4.0 report only the layout. No evidence remains if the identity directories are lost too, and the group has never changed a layout. The manifest does not record the loss.
+**Open.** Nodes of 0.4.0 report only the layout. No evidence remains if the identity directories are lost too, and the group has never changed a layout: `TestKnownIssueBackupSucceedsWithoutEvidenceOfALostConfiguration`. The manifest does not record the loss.
 
 **Test.** `TestBackupReportsALostConfiguration`.
