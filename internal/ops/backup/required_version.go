@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -16,7 +15,7 @@ func (b *Backup) findRequiredVersion() (version raft.FeatureVersion, err error) 
 		version = raft.FeatureVersionConfiguration
 	}
 	for _, shard := range b.findShards(slot.NewFullSet()) {
-		fileVersion, err := readRequiredVersion(b.getFilePath(shard))
+		fileVersion, err := b.readRequiredVersion(shard)
 		if err != nil {
 			return 0, fmt.Errorf("read shard %d of the backup: %w", shard, err)
 		}
@@ -25,8 +24,8 @@ func (b *Backup) findRequiredVersion() (version raft.FeatureVersion, err error) 
 	return version, nil
 }
 
-func readRequiredVersion(path string) (raft.FeatureVersion, error) {
-	file, err := os.Open(path)
+func (b *Backup) readRequiredVersion(shard int) (raft.FeatureVersion, error) {
+	file, err := b.openShardFile(shard)
 	if err != nil {
 		return 0, err
 	}

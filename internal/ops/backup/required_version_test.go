@@ -34,7 +34,7 @@ func TestBackupAndItsMergedShardNeedTheVersionOfTheirNewestRecords(t *testing.T)
 		require.Equal(t, expected, actual)
 
 		require.NoError(t, backup.mergeSlots(t.Context(), slot.NewFullSet(), func(state *kv.State, _ raft.LogTime) error { return writeFile(0, state) }))
-		actual, err = readRequiredVersion(getShardPath(backup.Directory, 0))
+		actual, err = backup.readRequiredVersion(0)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

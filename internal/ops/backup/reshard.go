@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ const chunkSize = 256 << 10
 // readSlots passes a shard file with the data of slots to consume.
 func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
 	if shards := b.findShards(slots); len(shards) == 1 && slices.Equal(b.slotMap.GetSlots(shards[0]), slots) && !b.Manifest.statesSlots() {
-		file, err := os.Open(b.getFilePath(shards[0]))
+		file, err := b.openShardFile(shards[0])
 		if err != nil {
 			return err
 		}
@@ -73,7 +72,7 @@ func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*k
 	}
 	var cursors []*recordCursor
 	for _, shard := range shards {
-		file, err := os.Open(b.getFilePath(shard))
+		file, err := b.openShardFile(shard)
 		if err != nil {
 			return err
 		}

@@ -28,8 +28,8 @@ type Backup struct {
 	// OutdatedSlots is set by RestoreShards. Other shards serve these slots from logs that precede the backup's copy.
 	OutdatedSlots slot.Set
 	slotMap       *slot.Map
-	// unlinkedFiles replaces Directory in a result of AssembleBackup.
-	unlinkedFiles []*os.File
+	// sections replaces Directory in a result of AssembleBackup.
+	sections []fileSection
 }
 
 // OpenBackup verifies every byte of the backup in directory, and decodes every record.
@@ -91,7 +91,7 @@ func ListClaims(table kv.SlotStatus, shard int, slots slot.Set) (claims []slot.C
 }
 
 func (b *Backup) verifyShard(ctx context.Context, shard int) error {
-	path, expected, slots := b.getFilePath(shard), b.Manifest.Shards[shard], b.slotMap.GetSlots(shard)
+	path, expected, slots := getShardPath(b.Directory, shard), b.Manifest.Shards[shard], b.slotMap.GetSlots(shard)
 	if !expected.hasFile() && len(slots) == 0 {
 		return nil
 	}
