@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -26,6 +28,21 @@ type feedConnection struct {
 	respconn.Conn
 	semaphore  chan struct{}
 	closeTimer *time.Timer
+	// attemptCount is also read without the token.
+	attemptCount atomic.Uint64
+	lastResult   feedResult
+}
+
+// feedResult also answers the equal requests that were waiting before its attempt began.
+type feedResult struct {
+	attemptNumber uint64
+	arguments     []string
+	reply         resp.Reply
+}
+
+func cloneReply(reply resp.Reply) resp.Reply {
+	reply.Bytes = bytes.Clone(reply.Bytes)
+	return reply
 }
 
 // ExecuteFeedCommand sends a read that no slot routes: FEEDS, with routing.AnyShard, or the FEEDREAD of a shard. It begins at a
@@ -35,23 +52,29 @@ func (t *Tracker) ExecuteFeedCommand(ctx context.Context, table *routing.Table, 
 	defer cancel()
 	stored, _ := t.feedConnections.LoadOrStore(shard, &feedConnection{Conn: respconn.Conn{Dial: t.options.DialConnection}, semaphore: make(chan struct{}, 1)})
 	connection := stored.(*feedConnection)
+	earlierAttemptCount := connection.attemptCount.Load()
 	select {
 	case connection.semaphore <- struct{}{}:
 		defer connection.releaseConnection()
 	case <-ctx.Done():
 		return resp.Reply{}, ctx.Err()
 	}
+	if last := connection.lastResult; last.attemptNumber > earlierAttemptCount && slices.Equal(last.arguments, arguments) {
+		return cloneReply(last.reply), nil
+	}
 	// A node that confirms its list of shards occupies admin connections of the configuration group, so all clients prefer the same few nodes.
 	for entryShard := table.Shards[0]; ; entryShard = pickRandom(table.Shards) {
 		if !connection.IsOpen() {
 			connection.Address = pickRandom(entryShard.Addresses)
 		}
+		attemptNumber := connection.attemptCount.Add(1)
 		reply, err := t.attemptFeedCommand(ctx, &connection.Conn, arguments)
 		if err != nil || reply.Kind == resp.KindError {
 			connection.Close()
 		}
 		if err == nil {
-			return reply, nil
+			connection.lastResult = feedResult{attemptNumber, slices.Clone(arguments), reply}
+			return cloneReply(reply), nil
 		}
 		if !clock.SleepUntilDone(ctx, feedRetryInterval) {
 			return resp.Reply{}, errors.Join(err, ctx.Err())
@@ -65,7 +88,7 @@ func (c *feedConnection) releaseConnection() {
 		c.closeTimer = time.AfterFunc(maxFeedConnectionAge, func() {
 			c.semaphore <- struct{}{}
 			c.Close()
-			c.closeTimer = nil
+			c.closeTimer, c.lastResult = nil, feedResult{}
 			<-c.semaphore
 		})
 	}
