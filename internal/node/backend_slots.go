@@ -36,7 +36,7 @@ func (b slotBackend) ConfirmSlotReport(ctx context.Context) (adminapi.SlotReport
 	return fetchResult(ctx, b.adminBackend, func(done func(adminapi.SlotReport, error)) {
 		finishRead := readCallback(func(readErr error) {
 			report, err := b.node.buildSlotReport()
-			report.IsConfirmed = readErr == nil
+			report.IsConfirmed = readErr == nil && !b.node.slotTracker.awaitsReassignment()
 			done(report, err)
 		})
 		if err := b.node.replica.WaitForQuorumRead(finishRead); err != nil {

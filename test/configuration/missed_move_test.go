@@ -1,7 +1,9 @@
 package configuration
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 )
 
 // Shard 0 runs on firstMachines, and shard 1 on secondMachines.
@@ -283,4 +286,15 @@ func TestKilledRecoveryLeavesTheSlotsDisabled(t *testing.T) {
 	m.stopMachines(slices.Concat(secondMachines, firstMachines)...)
 	m.startMachines(firstMachines...)
 	m.requireMovedKeyRefused()
+
+	// A log that may lack a move must not prove to a reader of the feed that none has begun.
+	leader, err := m.getClient().WaitForLeader(testcluster.NewContext(t), 0)
+	require.NoError(t, err)
+	response, err := http.Get("http://" + leader.GetAdminAddress() + adminapi.SlotsPath + "?confirm")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var report adminapi.SlotReport
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&report))
+	require.NotEmpty(t, report.Runs)
+	require.False(t, report.IsConfirmed)
 }

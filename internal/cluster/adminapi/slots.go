@@ -33,7 +33,8 @@ type SlotReport struct {
 	FeedEnd   kv.FeedID         `json:"feed_end"`
 	// LastChangeID is kv.State.GetLastChangeID. It is zero from release 0.4.0.
 	LastChangeID kv.FeedID `json:"last_change_id,omitzero"`
-	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request.
+	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request,
+	// and the shard awaits no reassignment.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
 }
 

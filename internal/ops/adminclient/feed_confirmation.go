@@ -11,6 +11,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
 // hedgeDelay is the time after which ConfirmFeeds also tries its next proof.
@@ -72,10 +74,12 @@ func (c *Client) confirmNoSlotTable(ctx context.Context, shard int) error {
 
 // confirmNoLaterMove returns nil if no shard has begun a move that the client's document has not drawn. A new shard gets
 // its first record from such a move. As in confirmNoSlotTable, one shard without a table suffices.
+// A new epoch can discard the log of a move, and its slots are then disabled or missing. The shards must therefore hold all slots.
 func (c *Client) confirmNoLaterMove(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hasNeverMoved atomic.Bool
+	heldSlots := make([]slot.Set, c.cluster.ShardCount)
 	err := runConcurrently(c.cluster.ShardCount, func(shard int) error {
 		if c.cluster.IsShardStarting(shard) {
 			return nil
@@ -91,11 +95,22 @@ func (c *Client) confirmNoLaterMove(ctx context.Context) error {
 			return fmt.Errorf("shard %d has begun move %d, but revision %v of the configuration ends at move %d", shard, report.HighestID, c.document.Revision, c.document.LastMoveID)
 		case !hasTable && c.document.LastMoveID > configuration.AdoptionID:
 			return fmt.Errorf("shard %d has no slot table", shard)
+		case !hasTable:
+			heldSlots[shard] = c.cluster.BuildSlotMap().GetSlots(shard)
+		default:
+			heldSlots[shard] = report.ListSlots(kv.SlotServed, kv.SlotImporting, kv.SlotReleased)
 		}
 		return nil
 	})
 	if hasNeverMoved.Load() {
 		return nil
+	}
+	missing := slot.NewFullSet()
+	for _, slots := range heldSlots {
+		missing = missing.ComputeDifference(slots)
+	}
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("no shard has confirmed the slots %v", missing)
 	}
 	return err
 }
