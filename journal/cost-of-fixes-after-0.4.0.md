@@ -25,6 +25,17 @@ The same series with 0ce4b6f9, which has the later fixes too, had a steal of at 
 | Plain clients at any gateway | 0.4.0 | 2.56, 2.43, 2.34 | 7.8, 7.8, 7.9 | 12.5, 12.3, 11.9 |
 | | Fixed | 2.46, 2.21, 2.24 | 8.1, 7.9, 7.5 | 12.6, 11.6, 11.8 |
 
+With eda050d1, the steal was at most 0.1 and the lag 0.15 to 0.23. The plain clients' median read p99 was 0.13 ms higher, within the range of 0.4.0, and their debit p99 was higher in every run:
+
+| Route | Build | Read p99 | Debit p99 | Cores |
+|---|---|---|---|---|
+| Go client | 0.4.0 | 1.28, 1.36, 1.26 | 5.9, 6.0, 5.9 | 9.2, 9.7, 9.2 |
+| | Fixed | 1.31, 1.30, 1.25 | 6.1, 6.2, 6.0 | 9.4, 9.4, 9.1 |
+| Routed by the generator | 0.4.0 | 1.26, 1.22, 1.18 | 6.5, 6.3, 6.3 | 11.5, 11.2, 11.1 |
+| | Fixed | 1.15, 1.15, 1.15 | 5.8, 6.2, 6.0 | 10.8, 11.0, 10.7 |
+| Plain clients at any gateway | 0.4.0 | 2.53, 2.27, 2.37 | 7.2, 7.4, 7.5 | 12.4, 12.3, 12.2 |
+| | Fixed | 2.50, 2.50, 2.50 | 8.6, 7.7, 9.1 | 12.0, 12.0, 11.9 |
+
 Two fixes cost other loads much more. Both were measured on a busy host, without alternation.
 
 | Load | 0.4.0 | Fixed | Cause |
