@@ -159,6 +159,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Models of the rollback rules and of leaderless reads](rollback-and-leaderless-models.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Bugs found by review](bugs-found-by-review.md)
+- [Promises that 0.4.0 had weakened](weakened-promises.md)
 - [Fuzzing, and clients beyond the limits](fuzzing-and-limits.md)
 - [Finding the process of a node](fault-signals.md)
 - [One launcher, and the race detector](launcher-and-race-detector.md)
