@@ -36,6 +36,13 @@ func (r *request) isCancelled() bool {
 	return isForbidden || r.isOutOfOrder
 }
 
+// isCancelledInQueue is isCancelled for a request whose predecessors may still wait in the router.
+func (r *request) isCancelledInQueue() bool {
+	isForbidden := r.isForbidden()
+	r.isOutOfOrder = r.awaitsCloseProbe()
+	return isForbidden || r.isOutOfOrder
+}
+
 // isForbidden reports whether r must have no further attempt.
 func (r *request) isForbidden() bool {
 	s := r.session

@@ -76,6 +76,10 @@ func (s *shardRoute) NewTimer(expire func()) routing.Timer { return s.backend.lo
 
 func (*shardRoute) IsCancelled(r **request) bool { return (*r).isCancelled() }
 
+var _ routing.OrderingHost[*request] = (*shardRoute)(nil)
+
+func (*shardRoute) IsCancelledInQueue(r **request) bool { return (*r).isCancelledInQueue() }
+
 func (*shardRoute) FailRequest(routed routedRequest, cause error) {
 	r := routed.Payload
 	if _, isRefusal := errors.AsType[*routing.RefusalError](cause); isRefusal && routed.IsUncertain {

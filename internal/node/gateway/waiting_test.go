@@ -168,3 +168,22 @@ func TestRefusalReachesTheWritesThatPassToASuccessor(t *testing.T) {
 	s.runFor(time.Second)
 	require.Equal(t, []string{"-TRYAGAIN", "+2", "+3", "+4"}, next.listOutcomes())
 }
+
+// A write that leaves the router waits for all replies of its slot, and then follows the writes of the other slots.
+func TestWritesKeepTheirPositionInTheRouterOfABusyShard(t *testing.T) {
+	const requestCount, slotCount = 200, 5
+	s := newSimulation(t, 1)
+	s.backend.options.RetryTimeout, s.backend.shards = MaxRetryTimeout, nil
+	s.backend.adoptTable(s.backend.table)
+	c := s.clients[0]
+	c.session.expectedReplySize = 0
+	for index := range requestCount {
+		s.queueOperation(c, routing.PlainWrite, index%slotCount)
+	}
+	c.session.RunQueue()
+	s.runStepsFor(MaxRetryTimeout, 4)
+	require.Equal(t, requestCount, s.countExecutedWrites())
+	for index := 1; index < requestCount; index++ {
+		require.Greater(t, s.operations[index].executionSteps[0], s.operations[index-1].executionSteps[0], "write %d", index)
+	}
+}

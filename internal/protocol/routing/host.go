@@ -75,3 +75,9 @@ type Socket[P any] interface {
 	// Close also cancels a dial.
 	Close()
 }
+
+// OrderingHost is a Host whose IsCancelled is also true for a request that would overtake an unsent one.
+type OrderingHost[P any] interface {
+	// IsCancelledInQueue replaces IsCancelled for a request that need not be the next of its queue, and so ignores the order.
+	IsCancelledInQueue(payload *P) bool
+}

@@ -87,12 +87,17 @@ func (p *pipeline[P]) queueRequest(request Request[P]) {
 // failOldestUnsent fails each sender's unsent requests up to the first that mustEnd rejects. Once in fullScanInterval,
 // it examines the others too, because classes and callers have different timeouts.
 func (p *pipeline[P]) failOldestUnsent(mustEnd func(*Request[P]) bool, cause error) {
+	p.failUnsentRequests(mustEnd, mustEnd, cause)
+}
+
+// failUnsentRequests is failOldestUnsent with the condition mustEndInQueue for the full scan.
+func (p *pipeline[P]) failUnsentRequests(mustEnd, mustEndInQueue func(*Request[P]) bool, cause error) {
 	trim := func(queue *fifo.Queue[Request[P]]) {
 		for queue.GetLength() > 0 && mustEnd(queue.Peek()) {
 			p.failRequest(queue.Pop(), cause)
 		}
 		if p.queuedDuration%fullScanInterval == 0 {
-			p.failMatchingRequests(queue, mustEnd, cause)
+			p.failMatchingRequests(queue, mustEndInQueue, cause)
 		}
 	}
 	trim(&p.unsent)
@@ -309,6 +314,12 @@ func (p *pipeline[P]) expireRequests() {
 	now, cause := p.router.host.ReadClock(), p.describeRetryTimeout()
 	mustEnd := func(request *Request[P]) bool { return p.isAbandoned(request) || p.isExpired(request, now) }
 	p.failMatchingRequests(&p.retries, mustEnd, cause)
-	p.failOldestUnsent(mustEnd, cause)
+	mustEndInQueue := mustEnd
+	if host, isOrdering := p.router.host.(OrderingHost[P]); isOrdering {
+		mustEndInQueue = func(request *Request[P]) bool {
+			return p.hedges.isObsolete(request.hedgeID) || host.IsCancelledInQueue(&request.Payload) || p.isExpired(request, now)
+		}
+	}
+	p.failUnsentRequests(mustEnd, mustEndInQueue, cause)
 	p.refuseLateWrites(now)
 }
