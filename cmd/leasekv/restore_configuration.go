@@ -126,20 +126,15 @@ func (r *restoredConfiguration) restoreUsers(ctx context.Context, client *adminc
 		return nil, err
 	}
 	directory := adminapi.GetSecurityDirectory(client.GetCluster())
-	own, _ := directory.ReadUsers() // The operator may have no users file.
-	present := own
+	present, _ := directory.ReadUsers() // The operator may have no users file.
 	if store != nil {
 		present, _ = security.ParseUsers([]byte(store.GetClient().GetDocument().Users))
-	}
-	presentRevision := present.GetRevision()
-	if own.GetRevision() > 0 && own.HasEqualAccess(present) { // An interrupted restore may have stored them with a later revision.
-		presentRevision = own.GetRevision()
 	}
 	restored := security.SelectUsers(nil, r.users)
 	switch {
 	case restored == nil:
 		restored = present
-	case restored.GetRevision() < presentRevision:
+	case restored.GetRevision() < directory.FindOriginalRevision(present):
 		if !restored.HasEqualAccess(present) {
 			r.command.PrintErrln("not restoring the users, because those of your users.toml or of the cluster are newer")
 		}
@@ -149,13 +144,12 @@ func (r *restoredConfiguration) restoreUsers(ctx context.Context, client *adminc
 		restored = present
 	}
 	if restored != present && store != nil {
-		// The file keeps the backup's revision. With the cluster's, which is the present time, it would outrank every later backup.
-		if err := directory.SaveUsersUnlessOlder(restored, 0); err != nil {
-			return nil, err
-		}
-		if _, _, err := editClusterUsers(ctx, r.command, store.GetClient(), func(users *security.Users) error {
-			*users = *restored
-			return nil
+		if err := directory.RestoreUsers(restored, present, func() error {
+			_, _, err := editClusterUsers(ctx, r.command, store.GetClient(), func(users *security.Users) error {
+				*users = *restored
+				return nil
+			})
+			return err
 		}); err != nil {
 			return nil, err
 		}

@@ -91,6 +91,7 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 }
 
 // findAdoptedCluster returns nil if only the users file counts. After init, the nodes must confirm that.
+// So they must for rotate, which replaces a valid secret, because the cluster file may be a copy from before init.
 func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adminclient.Client, error) {
 	if isOffline, _ := command.Flags().GetBool("offline"); isOffline {
 		return nil, nil
@@ -99,11 +100,12 @@ func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adm
 	if err == nil && client.GetDocument() != nil {
 		return client, nil
 	}
-	if err == nil && cluster.Incarnation != 0 && !client.IsUnadopted(command.Context()) {
+	needsConfirmation := cluster.Incarnation != 0 || command.Name() == "rotate"
+	if err == nil && needsConfirmation && !client.IsUnadopted(command.Context()) {
 		err = errors.New("no node has returned the configuration document, and no majority confirms that the cluster has none")
 	}
 	own, _ := adminapi.GetSecurityDirectory(cluster).ReadUsers() // This host needs no users file.
-	if err != nil && (cluster.Incarnation != 0 || own.GetRevision() > 0) {
+	if err != nil && (needsConfirmation || own.GetRevision() > 0) {
 		return nil, fmt.Errorf("%w\nnothing was changed, so each user keeps its previous access: repeat the command once the nodes respond; "+
 			"to use only this host's file, add --offline", err)
 	}

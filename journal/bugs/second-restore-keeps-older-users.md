@@ -5,8 +5,8 @@
 **Cause.** A restore stores the backup's users with the present time as their revision, and saved that in the operator's `users.toml`. The file then outranked every backup, and in a `recover` the source cluster too.
 
 **Fix.** The file keeps the backup's revision, which also counts for equal users that an interrupted restore has stored. `restore` says when newer users win. `certs status` and `remove-old-authorities` accept a file that differs from the cluster's users only in its revision.
+A checker of that fix killed one restore after it had stored its users, and that of a newer backup between saving the file and storing them. The repeat kept the older users in 3 of 3 runs, because the file had lost their revision. The previous file now stays as `users.toml.replaced` until the cluster has stored the new users.
 
 **Open.** A file that an earlier release's restore has written still wins, now with that message: `TestKnownIssueUsersFileOfAnEarlierRestoreOutranksALaterBackup`.
-By the code, so do the users that a killed restore has stored, if the restore of another backup is then killed before it stores its own, and repeated. That has no test.
 
-**Test.** `TestEachRestoreTakesTheNewestUsersOfTheBackups`.
+**Tests.** `TestEachRestoreTakesTheNewestUsersOfTheBackups`, `TestInterruptedRestoresKeepTheOriginalRevisionOfTheStoredUsers`.

@@ -1,6 +1,7 @@
 package configuration
 
 import (
+	"context"
 	"os"
 	"strings"
 	"testing"
@@ -8,7 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/member"
 )
 
 func TestCommandsChangeNothingWhileTheConfigurationIsUnknown(t *testing.T) {
@@ -41,6 +45,46 @@ func TestCommandsChangeNothingWhileTheConfigurationIsUnknown(t *testing.T) {
 	c.startMachines("m1", "m2")
 	c.waitForOutput("stored the users", "user", "remove", "former")
 	c.waitForReply("WRONGPASS", seeds[2], "former", "PING")
+}
+
+func TestRotationInAnOutageKeepsTheSecretWithAClusterFileFromBeforeInit(t *testing.T) {
+	c, _ := startClusterWithUsers(t)
+	c.copyFile("first/cluster.toml", "operator/cluster.toml")
+	c.killMachines(firstMachines...)
+	require.Contains(t, c.requireFailure("user", "rotate", "admin"), "add --offline")
+	c.removePath("", "m3")
+	c.startMachines("m3")
+	require.Contains(t, c.requireFailure("user", "rotate", "admin"), "add --offline")
+	c.startMachines("m1", "m2")
+	c.waitForOutput("stored the users", "user", "rotate", "admin")
+}
+
+func TestCommandThatBeginsWithoutTheDocumentStoresItsPlan(t *testing.T) {
+	for name, runCommand := range map[string]func(context.Context, *member.Operator) error{
+		"drain":   func(ctx context.Context, o *member.Operator) error { return o.DrainMachine(ctx, "m3") },
+		"restart": func(ctx context.Context, o *member.Operator) error { return o.PlanRestart(ctx, []string{"m3"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			ctx, client := testcluster.NewContext(t), adminclient.NewClient(c.getClient().GetCluster())
+			c.removePath("configuration", "m1")
+			c.killMachines("m2", "m3")
+			c.startMachines("m1")
+			var operator *member.Operator
+			testcluster.WaitUntil(t, func() (err error) {
+				operator, err = member.NewOperator(ctx, client, member.Options{Parallelism: member.DefaultParallelism, Command: name, OnProgress: func(string) {}})
+				return err
+			})
+			c.startMachines("m2", "m3")
+			c.waitForGroupLeader()
+			testcluster.WaitUntil(t, func() error {
+				_, err := testcluster.RunCommand(t, c.addFile([]string{"status"})...)
+				return err
+			})
+			require.NoError(t, runCommand(ctx, operator))
+			assert.Contains(t, c.requireSuccess("plan", "list"), name)
+		})
+	}
 }
 
 func TestRevocationInstallsTheSecretOfAnInterruptedRotation(t *testing.T) {

@@ -32,7 +32,7 @@ const (
 var ErrConcurrentChange = errors.New("another command has changed the shard; run this one again")
 
 // errPlanOutdated means that a shard has committed the planned step with other IDs, ports or another preferred leader,
-// or that a planned port has been taken.
+// that a planned port has been taken, or that the plan was made without the configuration document.
 var errPlanOutdated = fmt.Errorf("the plan is outdated: %w", ErrConcurrentChange)
 
 // Options configures an Operator.
@@ -263,6 +263,8 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 		if err := o.storePlan(ctx, plan, steps); err != nil {
 			return err
 		}
+	} else if o.openMissedStore(ctx) {
+		return errPlanOutdated
 	}
 	o.setStepCount(len(slices.Concat(steps...)))
 	return o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {

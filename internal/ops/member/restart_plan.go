@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
@@ -14,7 +15,12 @@ import (
 // of the configuration group, so without a leader of that it calls RestartMachines.
 func (o *Operator) PlanRestart(ctx context.Context, names []string) error {
 	if o.store == nil {
-		return o.RestartMachines(ctx, names)
+		if err := o.waitForFirstShard(ctx, names); err != nil {
+			return err
+		}
+		if !o.openMissedStore(ctx) {
+			return o.RestartMachines(ctx, names)
+		}
 	}
 	if err := retryUntilSettled(ctx, func() error { return o.store.ConfirmDocument(ctx) }); err != nil {
 		o.options.OnProgress("the configuration group has no leader, so the restart ends with this command")
@@ -44,6 +50,18 @@ func (o *Operator) PlanRestart(ctx context.Context, names []string) error {
 		return err
 	}
 	return reconciler.FollowPlan(ctx, o.store, id, o.reportPlanLine)
+}
+
+// waitForFirstShard waits for a leader in the shard of the first node that a restart of the named machines stops.
+func (o *Operator) waitForFirstShard(ctx context.Context, names []string) error {
+	nodes, err := o.listRestartedNodes(names)
+	if err != nil || len(nodes) == 0 {
+		return err
+	}
+	return o.waitUntil(ctx, nodes[0].Shard, fmt.Sprintf("a quorum without node %d", nodes[0].ID), func() error {
+		_, err := o.findLeader(ctx, nodes[0].Shard)
+		return err
+	})
 }
 
 // waitUntilDispensable waits until the leaders permit a stop of each node of the named machine.

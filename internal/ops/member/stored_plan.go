@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 )
 
@@ -27,6 +28,19 @@ func (o *Operator) attemptChange(ctx context.Context, fillPlan func(*Plan) error
 		return err
 	}
 	return o.ApplyPlan(ctx, plan)
+}
+
+// openMissedStore reports whether it has found a document that no node had returned to NewOperator, as in an outage.
+// The caller has seen a leader, so a majority responds.
+func (o *Operator) openMissedStore(ctx context.Context) bool {
+	discovered, _ := o.getClient().DiscoverClient(ctx) // The caller's next step reports the nodes that do not respond.
+	store, err := adminclient.NewDocumentStore(discovered)
+	if err != nil {
+		return false
+	}
+	o.store = store
+	o.mergeDocument()
+	return true
 }
 
 // readDocument returns the current document, after it has recorded the layouts that it lacks and the operator has seen.
