@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -12,6 +14,37 @@ func TestIdentityFilesStopForeignAndReplacedDirectories(t *testing.T) {
 		for seed := range uint64(20 * len(identityScenarios)) {
 			c := newCluster(seed, drawSettings(seed), options)
 			require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(identityScenarios[int(seed)%len(identityScenarios)]) }), "%+v", options)
+		}
+	}
+}
+
+// Three of five voters reboot with unproved log ends while a fourth is down. The leader has no majority, so they must not begin to recover.
+func TestLateAppendsStartNoRecoveryOfAnUnprovedMajority(t *testing.T) {
+	t.Parallel()
+	for name, delayAppends := range map[string]func(leader *node, delay time.Duration){
+		"suspended leader": (*node).suspendFor,
+		"delayed links":    func(leader *node, delay time.Duration) { leader.slowDownFor(slowdown{linkDelay: delay}, delay) },
+	} {
+		scenario := func(c *cluster) {
+			leader := c.findLeader()
+			require.NotNil(t, leader, name)
+			followers := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == leader })
+			followers[0].endProcess(exitPowerLoss, never)
+			for _, n := range followers[1:] {
+				n.isIdentityUnwritable = true
+				n.endProcess(exitPowerLoss, 0)
+			}
+			c.runFor(c.scaleTimeout(0.3))
+			delay := c.random.drawUniform(c.scaleTimeout(0.5), c.scaleTimeout(4)+c.settings.RequestTimeout)
+			delayAppends(leader, delay)
+			c.runFor(2 * delay)
+			c.checkConvergence()
+		}
+		for seed := range uint64(20) {
+			settings := drawSettings(seed)
+			settings.NodeCount = 5
+			c := newCluster(seed, settings, Options{})
+			require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(scenario) }), name)
 		}
 	}
 }

@@ -77,6 +77,7 @@ func (c *Core) handleAppend(message *Message) {
 	if request.Match > c.log.getLastIndex() || state.isRejecting && request.Previous.Index <= request.Match {
 		c.beginRecovery()
 	}
+	c.restart.recordAppendTime()
 	c.restart.checkCopiedEntries(request.Match)
 	if request.RecoveryIndex != 0 && request.Nonce == c.nonce {
 		state.recoveryIndex = request.RecoveryIndex

@@ -45,6 +45,9 @@ type restartCheck struct {
 	unsuspected nodeTimes
 	// isLogEndUnproved is true if the suspicion of a rollback has no evidence, so the answers of all voters end it.
 	isLogEndUnproved bool
+	// The leader of appendTerm has sent appends from firstAppendTime to lastAppendTime, with no gap of an election timeout.
+	appendTerm                      Term
+	firstAppendTime, lastAppendTime clock.Instant
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
 	// receivedCopies holds, for each peer, the last answer with entries.

@@ -50,15 +50,27 @@ func (g *restartGuard) resolveSuspectedRollback() {
 	}
 }
 
+// recordAppendTime restarts the measurement after a gap, because a delayed append does not show that its sender still leads.
+func (g *restartGuard) recordAppendTime() {
+	check := g.check
+	if check == nil {
+		return
+	}
+	if check.appendTerm != g.state.Term || g.now.Raw.Sub(check.lastAppendTime) >= g.config.Timing.ElectionTimeout {
+		check.appendTerm, check.firstAppendTime = g.state.Term, g.now.Raw
+	}
+	check.lastAppendTime = g.now.Raw
+}
+
 // lacksRecoveryQuorum reports whether an unproved log end must not start a recovery yet. Only a majority of other voters can finish
 // it. A majority of recovering nodes would need an operator, whereas their waits end when the missing voter returns.
 func (g *restartGuard) lacksRecoveryQuorum() bool {
 	if !g.state.IsRollbackSuspected || !g.check.isLogEndUnproved {
 		return false
 	}
-	// A leader that has outlasted its quorum deadline and this node's promise has a majority without this node. The log may
+	// A leader whose appends have outlasted its quorum deadline and one gap has a majority without this node. The log may
 	// lack those voters, and gets no entries while this node acknowledges nothing.
-	if g.now.Raw.Sub(g.check.start) >= 2*g.config.Timing.ElectionTimeout+g.config.RequestTimeout {
+	if g.check.lastAppendTime.Sub(g.check.firstAppendTime) >= 2*g.config.Timing.ElectionTimeout+g.config.RequestTimeout {
 		return false
 	}
 	membership, count := g.log.getMembership(), 0
