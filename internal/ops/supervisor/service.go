@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
@@ -53,20 +54,25 @@ var ErrUncleanStop = errors.New("the stop was not clean")
 func (s *supervisor) checkDirectoriesAreComplete() error {
 	cluster := s.cluster.Load()
 	var ids []raft.NodeID
+	var failures []error
 	for _, node := range s.selectNodes(cluster) {
-		// A directory that is missing or damaged recovers from its peers in any case.
-		path := s.Directory.GetNodeDirectory(node.ID)
-		if _, err := os.Stat(path); err != nil {
-			continue
+		path, needsLog := s.Directory.GetNodeDirectory(node.ID), false
+		_, err := os.Stat(path)
+		if err == nil {
+			needsLog, err = storage.NeedsSharedLog(vfs.OS, path, storage.Identity{ClusterID: cluster.ID, Shard: node.Shard, Node: node.ID})
 		}
-		if needsLog, _ := storage.NeedsSharedLog(vfs.OS, path, storage.Identity{ClusterID: cluster.ID, Shard: node.Shard, Node: node.ID}); needsLog {
+		// A directory that is missing or damaged recovers from its peers in any case, but one that is unreadable may be intact.
+		var errno syscall.Errno
+		if needsLog {
 			ids = append(ids, node.ID)
+		} else if errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.ENOTDIR {
+			failures = append(failures, fmt.Errorf("%w: the directory of node %d is unreadable, so keep %s with it: %w", ErrUncleanStop, node.ID, s.Directory.GetServiceDirectory(""), err))
 		}
 	}
 	if len(ids) > 0 {
-		return fmt.Errorf("%w: the last writes of the nodes %v are only in %s; keep it with their directories", ErrUncleanStop, ids, s.Directory.GetServiceDirectory(""))
+		failures = append(failures, fmt.Errorf("%w: the last writes of the nodes %v are only in %s; keep it with their directories", ErrUncleanStop, ids, s.Directory.GetServiceDirectory("")))
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 // formatServiceVariable returns the element of the environment that the gateway and the nodes of a machine share.
