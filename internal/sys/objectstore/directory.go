@@ -28,7 +28,7 @@ func (d Directory) getPath(name string) string { return filepath.Join(string(d),
 // CreateObject implements Store.
 func (d Directory) CreateObject(_ context.Context, name string, input io.Reader, _ int64) error {
 	path := d.getPath(name)
-	if err := errors.Join(createDirectory(filepath.Dir(path)), createDirectory(d.getPath(partialDirectory))); err != nil {
+	if err := errors.Join(vfs.CreateDirectory(filepath.Dir(path)), vfs.CreateDirectory(d.getPath(partialDirectory))); err != nil {
 		return err
 	}
 	d.removeAbandonedFiles()
@@ -55,20 +55,6 @@ func (d Directory) removeAbandonedFiles() {
 			_ = os.Remove(filepath.Join(d.getPath(partialDirectory), entry.Name()))
 		}
 	}
-}
-
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return vfs.SyncDirectory(filepath.Dir(path))
 }
 
 // OpenObject implements Store.

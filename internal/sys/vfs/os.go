@@ -32,7 +32,7 @@ type osDirectory struct {
 }
 
 func (osFS) LockDirectory(path string) (Directory, error) {
-	if err := createDirectory(filepath.Clean(path)); err != nil {
+	if err := CreateDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
 	directory, err := openDirectory(path)
@@ -65,19 +65,24 @@ func openDirectory(path string) (*osDirectory, error) {
 	return &osDirectory{root: root, lock: OSFile{file}}, nil
 }
 
-// createDirectory creates path and its missing ancestors, and syncs the parent of each.
-func createDirectory(path string) error {
+// CreateDirectory creates path and its missing ancestors, and syncs the parent of each.
+func CreateDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parentPath := filepath.Dir(path)
-	if err := createDirectory(parentPath); err != nil {
+	if err := CreateDirectory(parentPath); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	mkdirErr := os.Mkdir(path, 0o700)
+	if mkdirErr != nil && !errors.Is(mkdirErr, fs.ErrExist) {
+		return mkdirErr
 	}
-	return SyncDirectory(parentPath)
+	err := SyncDirectory(parentPath)
+	if err != nil && mkdirErr == nil {
+		_ = os.Remove(path) // The next call would take an existing path as synced.
+	}
+	return err
 }
 
 func (d *osDirectory) acquireLock() error {
