@@ -229,15 +229,26 @@ func TestRemovalOfTheOperatorFailsOnlyForAMachineThatCannotStoreIt(t *testing.T)
 	c.waitForReply("WRONGPASS", address, "admin", "PING")
 }
 
+// The gateway keeps running, because one that starts gets a slot map only until the nodes notice their isolation.
 func TestGatewayCheckFailsOnARestoredMachineThatHearsNoOther(t *testing.T) {
 	c, _ := startClusterWithUsers(t)
-	cluster := c.getClient().GetCluster()
-	monitorPort, _ := cluster.FindMonitorPort("m3")
+	client, directory := c.getClient(), supervisor.Directory(c.getPath("m3"))
+	nodes := client.GetCluster().GetMachineNodes("m3")
+	monitorPort, _ := client.GetCluster().FindMonitorPort("m3")
 	c.requireSuccess("user", "add", "later", "read-only") // Every machine then has the document.
-	require.NoError(t, c.supervisors["m3"].Stop())        // Its nodes release their directories before it exits.
+	c.waitForHTTPStatus(http.StatusOK, monitorPort, adminapi.GatewayCheckPath, "admin")
+	for _, node := range nodes {
+		require.NoError(t, directory.HoldNode(node.ID))
+		testcluster.WaitUntil(t, func() error { return killGroupNode(t.Context(), client, node) })
+		testcluster.WaitUntil(t, func() error { // The node releases its directory when it exits.
+			_, err := testcluster.RunCommand(t, "mark-restored", "--data-dir", directory.GetNodeDirectory(node.ID))
+			return err
+		})
+	}
 	c.killMachines("m1", "m2")
-	testcluster.RequireSuccess(t, "mark-restored", "--data-dir", c.getPath("m3"))
-	c.startMachines("m3")
+	for _, node := range nodes {
+		require.NoError(t, directory.ReleaseNode(node.ID))
+	}
 	c.waitForHTTPResponse(http.StatusServiceUnavailable, "receives no message", monitorPort, adminapi.GatewayCheckPath, "admin")
 	c.startMachines("m1", "m2")
 	c.waitForHTTPStatus(http.StatusOK, monitorPort, adminapi.GatewayCheckPath, "admin")
