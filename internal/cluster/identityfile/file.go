@@ -55,7 +55,7 @@ func (p Path) getLockPath() string { return string(p) + ".lock" }
 
 // AcquireUse creates the directory, and makes RemoveFile fail until the result is closed.
 func (p Path) AcquireUse() (*os.File, error) {
-	if err := os.MkdirAll(p.GetDirectory(), 0o700); err != nil {
+	if err := vfs.CreateDirectory(p.GetDirectory()); err != nil {
 		return nil, err
 	}
 	return lockFile(p.getLockPath(), os.O_RDWR|os.O_CREATE, unix.LOCK_SH)

@@ -21,7 +21,7 @@ func (p Path) RaiseUsersRevision(revision uint64) error {
 	if revision <= p.LoadUsersRevision() {
 		return nil
 	}
-	if err := os.MkdirAll(p.GetDirectory(), 0o700); err != nil {
+	if err := vfs.CreateDirectory(p.GetDirectory()); err != nil {
 		return err
 	}
 	return vfs.ReplaceFile(p.getUsersRevisionPath(), strconv.AppendUint(nil, revision, 10), 0o600)

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -58,7 +57,7 @@ func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err 
 			return nil, err
 		}
 	}
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := vfs.CreateDirectory(string(d)); err != nil {
 		return nil, fmt.Errorf("security directory: %w", err)
 	}
 	err = d.runLocked(func() (err error) {

@@ -14,11 +14,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// The modes keep the keys and values from other users.
-const (
-	directoryMode = 0o700
-	fileMode      = 0o600
-)
+// fileMode keeps the keys and values from other users.
+const fileMode = 0o600
 
 // Options holds what all operations on a cluster need.
 type Options struct {
@@ -66,7 +63,7 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 
 // claimDirectory creates the file that marks the backup as incomplete and excludes a second one.
 func claimDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := vfs.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	marker, err := os.OpenFile(filepath.Join(directory, incompleteName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)

@@ -32,7 +32,7 @@ type osDirectory struct {
 }
 
 func (osFS) LockDirectory(path string) (Directory, error) {
-	if err := CreateDirectory(filepath.Clean(path)); err != nil {
+	if err := CreateDirectory(path); err != nil {
 		return nil, err
 	}
 	directory, err := openDirectory(path)
@@ -65,24 +65,40 @@ func openDirectory(path string) (*osDirectory, error) {
 	return &osDirectory{root: root, lock: OSFile{file}}, nil
 }
 
-// CreateDirectory creates path and its missing ancestors, and syncs the parent of each.
-func CreateDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+// CreateDirectory creates path and its missing ancestors with mode 0700, and syncs the parent of each. It also syncs that
+// of the deepest existing one, which a killed or concurrent call may have created. That call has synced all entries above it.
+func CreateDirectory(path string) error { return createDirectory(filepath.Clean(path), SyncDirectory) }
+
+func createDirectory(path string, syncDirectory func(string) error) error {
+	parentPath := filepath.Dir(path)
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return &fs.PathError{Op: "mkdir", Path: path, Err: unix.ENOTDIR}
+	} else if err == nil && isCreatableEntry(path) {
+		return syncDirectory(parentPath)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parentPath := filepath.Dir(path)
-	if err := CreateDirectory(parentPath); err != nil {
+	if err := createDirectory(parentPath, syncDirectory); err != nil {
 		return err
 	}
 	mkdirErr := os.Mkdir(path, 0o700)
 	if mkdirErr != nil && !errors.Is(mkdirErr, fs.ErrExist) {
 		return mkdirErr
 	}
-	err := SyncDirectory(parentPath)
+	err := syncDirectory(parentPath)
 	if err != nil && mkdirErr == nil {
-		_ = os.Remove(path) // The next call would take an existing path as synced.
+		_ = os.Remove(path) // The next call would accept it in a parent without read permission.
 	}
 	return err
+}
+
+// isCreatableEntry reports whether CreateDirectory can have created the existing path: it is no mount point, and its
+// parent is readable and writable.
+func isCreatableEntry(path string) bool {
+	var status, parentStatus unix.Stat_t
+	parentPath := filepath.Dir(path)
+	return unix.Stat(path, &status) == nil && unix.Stat(parentPath, &parentStatus) == nil && status.Dev == parentStatus.Dev &&
+		unix.Faccessat(unix.AT_FDCWD, parentPath, unix.R_OK|unix.W_OK, unix.AT_EACCESS) == nil
 }
 
 func (d *osDirectory) acquireLock() error {
