@@ -21,7 +21,7 @@ KEYS_PER_SHARD, HOLDS_PER_SHARD, IDS_PER_SHARD = 7_800_000, 3_100_000, 6_700_000
 # The rates of one shard while it is filled, and at peak.
 HOLD_FILL_RATE, ID_FILL_RATE, READ_RATE, WRITE_RATE = 31_000, 67_000, 6_250, 390
 # The first ID expires after the steps that need all of them. Nodes keep IDs for GRACE_SECONDS beyond their retention.
-RETENTION_SECONDS, GRACE_SECONDS = 160, 60
+RETENTION_SECONDS, GRACE_SECONDS = 110, 110
 
 
 def time_command(cluster: Cluster, *arguments: str) -> float:

@@ -7,6 +7,8 @@ import "time"
 const (
 	MinRequestIDRetention        = time.Minute
 	minRetentionElectionTimeouts = 4
+	// fullRequestIDGrace covers a call of 55 s that a gateway holds for another 55 s.
+	fullRequestIDGrace = 2 * time.Minute
 )
 
 // ComputeEffectiveRetention returns the time within which a call may repeat a request ID: RequestIDRetention,
@@ -15,8 +17,14 @@ func (c *Cluster) ComputeEffectiveRetention() time.Duration {
 	return max(c.RequestIDRetention, c.ComputeRequestIDGrace())
 }
 
-// ComputeRequestIDGrace returns the time for which nodes remember a request ID beyond its retention, because a call
-// that begins within the retention can arrive after it. No attempt of a call may execute later than this after its start.
+// ComputeRequestIDGrace returns the least time for which nodes remember a request ID beyond its retention, because a call
+// that begins within the retention can arrive after it.
 func (c *Cluster) ComputeRequestIDGrace() time.Duration {
 	return max(MinRequestIDRetention, minRetentionElectionTimeouts*c.Timing.ElectionTimeout)
+}
+
+// ComputeRequestIDLifetime returns retention plus its grace period. No attempt of a call may execute later than that period
+// after the start of the call. A retention below fullRequestIDGrace gets a shorter one, which at most doubles its memory.
+func (c *Cluster) ComputeRequestIDLifetime(retention time.Duration) time.Duration {
+	return retention + max(c.ComputeRequestIDGrace(), min(retention, fullRequestIDGrace))
 }

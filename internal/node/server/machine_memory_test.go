@@ -121,7 +121,7 @@ func TestRetentionIsThatOfTheShardPlusTheGraceAndTheGainOfLogTime(t *testing.T) 
 	h.callOnLoop(func() { encoded = h.replica.proposals[0].command })
 	var command kv.Command
 	require.NoError(t, kv.DecodeCommand(encoded, &command))
-	require.Equal(t, 7*time.Hour+time.Minute+h.server.options.Cluster.Timing.ComputeMaxLogTimeGain(), command.Retention)
+	require.Equal(t, 7*time.Hour+2*time.Minute+h.server.options.Cluster.Timing.ComputeMaxLogTimeGain(), command.Retention)
 }
 
 func TestFullShardJudgesATransactionByItsSteps(t *testing.T) {

@@ -43,7 +43,7 @@ func (n *nodeSession) mayServeGets() bool {
 
 // ComputeRetention returns for how long the shard remembers a new request ID.
 func (s *NodeServer) ComputeRetention() time.Duration {
-	return s.options.GetRetention() + s.options.Cluster.ComputeRequestIDGrace() + s.options.Cluster.Timing.ComputeMaxLogTimeGain()
+	return s.options.Cluster.ComputeRequestIDLifetime(s.options.GetRetention()) + s.options.Cluster.Timing.ComputeMaxLogTimeGain()
 }
 
 func (s *NodeServer) setRetention(write *kv.Command) {
