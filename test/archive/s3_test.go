@@ -73,6 +73,18 @@ func checkStoreContract(t *testing.T, location string, options objectstore.S3Opt
 	actual, err := store.ListObjects(t.Context(), "d", "d/1")
 	require.NoError(t, err)
 	require.Equal(t, []string{"d/2", "d/4"}, actual)
+	if lister, canList := store.(objectstore.RevisionLister); options.Endpoint != "" {
+		require.True(t, canList)
+		before, err := lister.ListRevisions(t.Context(), "d", "d/1")
+		require.NoError(t, err)
+		require.NoError(t, store.DeleteObject(t.Context(), "d/4"))
+		require.NoError(t, store.CreateObject(t.Context(), "d/4", strings.NewReader("else"), 4))
+		after, err := lister.ListRevisions(t.Context(), "d", "d/1")
+		require.NoError(t, err)
+		require.Len(t, after, 2)
+		require.Equal(t, before["d/2"], after["d/2"])
+		require.NotEqual(t, before["d/4"], after["d/4"])
+	}
 }
 
 func TestStoresKeepOneContract(t *testing.T) {

@@ -286,8 +286,9 @@ func (a *Archiver) deleteExpired(ctx context.Context) error {
 }
 
 func (a *Archiver) watchForLosses(ctx context.Context) {
+	audit := overwriteAudit{writer: a.writer}
 	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
-		if err := errors.Join(a.writer.findLostSegments(ctx), a.writer.forgetMissingBases(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(a.writer.findLostSegments(ctx), a.writer.forgetMissingBases(ctx), audit.findGaps(ctx)); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("the check for lost objects has failed", "error", err)
 		}
 	}

@@ -29,6 +29,8 @@ type S3Options struct {
 	progressTimeout time.Duration
 }
 
+var _ RevisionLister = (*bucket)(nil)
+
 type bucket struct {
 	client *minio.Client
 	// prefix is empty or ends with a slash.
@@ -83,31 +85,42 @@ func (b *bucket) CheckObject(ctx context.Context, name string) error {
 }
 
 func (b *bucket) ListObjects(ctx context.Context, directory, startName string) (names []string, err error) {
+	if err := b.visitObjects(ctx, directory, startName, func(name string, _ *minio.ObjectInfo) { names = append(names, name) }); err != nil {
+		return nil, err
+	}
+	return names, nil
+}
+
+func (b *bucket) ListRevisions(ctx context.Context, directory, startName string) (map[string]string, error) {
+	revisions := map[string]string{}
+	return revisions, b.visitObjects(ctx, directory, startName, func(name string, object *minio.ObjectInfo) { revisions[name] = object.ETag })
+}
+
+// visitObjects continues an interrupted listing.
+func (b *bucket) visitObjects(ctx context.Context, directory, startName string, visit func(string, *minio.ObjectInfo)) error {
 	for resumeCount := 0; ; resumeCount++ {
-		rest, err := b.listUntilFailure(ctx, directory, startName)
-		if names = append(names, rest...); len(rest) > 0 {
-			startName, resumeCount = rest[len(rest)-1], 0
-		}
-		if err == nil {
-			return names, nil
-		} else if !isInterruption(err) || resumeCount == maxResumeCount {
-			return nil, err
+		err := b.listUntilFailure(ctx, directory, startName, func(name string, object *minio.ObjectInfo) {
+			startName, resumeCount = name, 0
+			visit(name, object)
+		})
+		if err == nil || !isInterruption(err) || resumeCount == maxResumeCount {
+			return err
 		}
 	}
 }
 
-func (b *bucket) listUntilFailure(ctx context.Context, directory, startName string) (names []string, err error) {
+func (b *bucket) listUntilFailure(ctx context.Context, directory, startName string, visit func(string, *minio.ObjectInfo)) error {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/"}
 	if startName != "" {
 		options.StartAfter = b.prefix + startName
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
-			return names, b.convertError(directory, object.Err)
+			return b.convertError(directory, object.Err)
 		}
-		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+		visit(strings.TrimPrefix(object.Key, b.prefix), &object)
 	}
-	return names, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 func (b *bucket) DeleteObject(ctx context.Context, name string) error {
