@@ -1,6 +1,6 @@
 # A new directory was used without a sync of its parent
 
-**Found by** a model checker, by reading. Unit tests confirmed it; no power loss was run.
+**Found by** a model checker, by reading. A trace of a real node that was killed before the sync confirmed that its next start omitted it, and that it now makes it. No power loss was run.
 
 **Cause.** The archiver and a starting node synced a directory's parent only if they created the directory. After a failed sync, after a kill between the two calls, or beside a concurrent caller, the next attempt found it and omitted the sync. A power loss could then erase it with its contents.
 A machine's data, identity and security directories, and the ancestors of a backup, were created without that sync.

@@ -18,7 +18,11 @@
 | Removing the high bits from the balances | Holds and authorizations keep theirs, and would then no longer match |
 
 **What remains.** If restored nodes of 0.4.0 change the TTL of a key, they keep the Unix time that feature version 5 had stored for it, and it counts again after their upgrade.
-Removing those times at the upgrade was not built. The feed of those nodes carries them into archives and slot moves, where they look like current ones.
+Nothing in the key shows whether its TTL has changed, so a fix must remove all such times at the upgrade. A prototype on the state alone did that in one pass, which cleared the outdated time. It was not kept:
+
+- The pass changes the state hash, so all replicas must run it. It cannot depend on the flag for undeclared attributes, which only the load of a snapshot sets, because slot moves bring such keys too.
+- Run on every shard, it blocked for 1.5 s with 5 million keys that had no such time, on busy CPUs. That is an outage in each upgrade, and an election with a short timeout.
+- The feed of the restored nodes still carries those times into archives, where they look like current ones.
 
 **The state hash** omits `lastGeneration`, and stays so. No reply depends on it, and the first command that uses it stores it in a record, which the hash covers.
 
