@@ -68,4 +68,5 @@ var knownIssues = []knownIssue{
 	{script: "client_refuses_retired_seeds", variant: "default"},
 	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
 	{script: "gateway_refuses_large_evalsha", variant: "default"},
+	{script: "downgraded_gateway_closes_slow_reader", variant: "default"},
 }

@@ -45,6 +45,8 @@ type connection struct {
 	isEnding bool
 	// earliestCloseTime, unless zero, delays that close.
 	earliestCloseTime time.Time
+	// flushDeadline, unless zero, is when maxFlushDelay ends.
+	flushDeadline time.Time
 	// refusesLease is true after CLIENT LEASE OFF. wasIdle is true if no input has followed CloseIdleConnections.
 	refusesLease, wasIdle bool
 	// isEvicted is set when the loop is about to free the connection's buffers.

@@ -29,8 +29,8 @@ type connectionState struct {
 	hasUsersRefusal bool
 }
 
-// maxFlushDelay is how long a leaving connection waits for its client to read. It then takes its unsent replies along,
-// because that client may read nothing until it has sent its whole pipeline.
+// maxFlushDelay is how long a leaving connection waits, from its last reply, for its client to read. It then takes its unsent
+// replies along, because that client may read nothing until it has sent its whole pipeline.
 const maxFlushDelay = time.Second
 
 // outputTag precedes the unsent replies, before the fields. It is no valid tag of a field, so that a successor
@@ -61,7 +61,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.
 // handOver gets the arguments of AdoptConnection, and must not block.
 func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
-	s.handOver, s.handOverTime = handOver, time.Now()
+	s.handOver = handOver
 	for c := range s.connections {
 		c.isEnding = c.isEnding || c.link != nil // Its reads go to the nodes until it has reached the successor.
 		c.ScheduleAdvance()
@@ -80,7 +80,10 @@ func (c *connection) leaveServer() {
 	}
 	var encodedState []byte
 	if output := c.socket.GetUnsentOutput(); len(output) > 0 {
-		if time.Since(c.server.handOverTime) < maxFlushDelay {
+		if c.flushDeadline.IsZero() {
+			c.flushDeadline = time.Now().Add(maxFlushDelay)
+		}
+		if time.Now().Before(c.flushDeadline) {
 			return
 		}
 		encodedState = wire.AppendBytes([]byte{outputTag}, output)

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -33,4 +35,22 @@ func TestServerIsNotDrainedWhileTheKernelHoldsASmallReply(t *testing.T) {
 	_, err = io.ReadAll(socket)
 	require.NoError(t, err)
 	h.waitUntil("the drain", h.server.IsDrained)
+}
+
+// A successor of 0.4.0 closes a connection whose state has unsent replies.
+func TestReplyLongAfterTheHandoverIsSentBeforeItsConnectionLeaves(t *testing.T) {
+	h, states := startHarness(t), make(chan []byte, 1)
+	client := h.connectClient()
+	client.sendCommands("DEL b")
+	h.waitForProposals(1)
+	h.callOnLoop(func() {
+		h.server.HandOverConnections(func(fd int, state []byte) {
+			syscall.Close(fd)
+			states <- state
+		})
+	})
+	time.Sleep(maxFlushDelay) // The request outlasts this delay, which must not have begun.
+	h.callOnLoop(func() { h.replica.completeWrites(1, nil) })
+	require.False(t, bytes.HasPrefix(<-states, []byte{outputTag}), "the state has unsent replies")
+	client.expectReplies(":0")
 }

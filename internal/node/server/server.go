@@ -71,8 +71,7 @@ type Server struct {
 	// incarnation is empty on a node, and until SetIncarnation.
 	incarnation string
 	// handOver is nil until HandOverConnections.
-	handOver     func(fd int, state []byte)
-	handOverTime time.Time
+	handOver func(fd int, state []byte)
 	// scheduled connections advance in the next Process, and polled ones at nextPollTime.
 	scheduled, polled []*connection
 	nextPollTime      time.Time
