@@ -75,6 +75,8 @@ type usersConfirmation struct {
 	revision uint64
 	// laterDigests has a key for the users of each later command, which has started from the changed ones.
 	laterDigests sync.Map
+	// laterDocument is the newest that the group has confirmed since the change, or nil.
+	laterDocument atomic.Pointer[configuration.Document]
 	// admittingMachines have accepted the operator before a change that revokes its secret, so a later refusal proves that change.
 	// Another machine may refuse because it has missed an earlier one.
 	admittingMachines []string
@@ -99,10 +101,21 @@ func (u *usersConfirmation) collectLaterDigests(ctx context.Context, store *Docu
 	for clock.SleepUntilDone(ctx, pollInterval) {
 		err := store.ConfirmDocument(ctx)
 		document := store.GetClient().document
-		if users := security.SelectUsers(nil, document.Users); err == nil && document.Revision.Epoch == epoch && users.GetRevision() > u.revision {
+		if err != nil || document.Revision.Epoch != epoch {
+			continue
+		}
+		u.laterDocument.Store(document)
+		if users := security.SelectUsers(nil, document.Users); users.GetRevision() > u.revision {
 			u.laterDigests.Store(users.ComputeDigest(), true)
 		}
 	}
+}
+
+// hasNodeExited reports whether node, whose request has failed with err, was removed after the change and has stopped.
+func (u *usersConfirmation) hasNodeExited(node topology.Node, err error) bool {
+	document := u.laterDocument.Load()
+	return errors.Is(err, syscall.ECONNREFUSED) && document != nil &&
+		!slices.ContainsFunc(document.ListPossibleNodes(), func(listed topology.Node) bool { return listed.ID == node.ID })
 }
 
 func (u *usersConfirmation) checkResponse(machineName, digest string, err error) error {
@@ -169,16 +182,21 @@ func (c *Client) waitForDeliveredUsers(ctx context.Context, confirmation *usersC
 	return listUnconfirmedMachines(ctx, names, nil, func(ctx context.Context, name string) error { return c.checkCachedUsers(ctx, name, confirmation) })
 }
 
+// waitForNodeUsers gives up on a silent node at once, unless a plan runs, which starts and stops nodes.
 func (c *Client) waitForNodeUsers(ctx context.Context, confirmation *usersConfirmation) (outdatedMachines []string) {
 	nodes := slices.Concat(c.cluster.Nodes, c.GetGroupClient().cluster.Nodes)
 	silent, _ := c.OfferDocument(ctx, nodes, c.document)
+	hasRunningPlan := len(c.document.ListRunningPlans()) > 0
 	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	_ = ForEachNode(nodes, func(node topology.Node) error {
 		err := RetryUntilSuccess(ctx, func() error {
 			status, err := c.GetSecurityStatus(ctx, node)
-			if err = confirmation.checkResponse(node.Machine, status.Users, err); !errors.Is(err, errOtherUsers) && slices.Contains(silent, node) {
+			if confirmation.hasNodeExited(node, err) { // waitForGatewayUsers checks that its machine has stored the change.
+				return nil
+			}
+			if err = confirmation.checkResponse(node.Machine, status.Users, err); !errors.Is(err, errOtherUsers) && slices.Contains(silent, node) && !hasRunningPlan {
 				return MarkPermanent(err)
 			}
 			return err
