@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -135,7 +136,7 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 	response.ConfigurationStatus, response.Incarnation = h.getStatus(held), members.origin.Load()
 	if query.HasDetails {
 		response.Layout, response.Settings = members.committed.Load(), h.startSettings.WithLiveSettings(held.sharedSettings)
-		response.HasLostGroup = held.encoded == nil && response.Incarnation != nil && h.hasRunFirstGroup(*response.Incarnation)
+		response.HasLostGroup = held.encoded == nil && response.Incarnation != nil && h.hasGroupEvidence(*response.Incarnation)
 	}
 	if query.Known == nil || !query.Known.IsBefore(held.revision) {
 		return response, nil
@@ -149,6 +150,12 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 		response.Document = configuration.EncodeDocument(document)
 	}
 	return response, nil
+}
+
+// hasGroupEvidence reports whether the machine's data directory or its identity directory records a group of incarnation.
+func (h *documentHolder) hasGroupEvidence(incarnation raft.HistoryID) bool {
+	historyFile := h.node.options.HistoryFile
+	return historyFile != "" && configuration.GetGroupRecord(filepath.Dir(historyFile)).HasIncarnation(incarnation) || h.hasRunFirstGroup(incarnation)
 }
 
 // hasRunFirstGroup reads the machine's identity directory. The shards' layouts record every later group.
