@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -22,6 +21,7 @@ func newUserCommand() *cobra.Command {
 		Long: `Change the users on all nodes and gateways. The roles are read-only, feed, read-write, gateway and admin.
 Secrets are generated, and written to NAME.secret in the security directory, beside users.toml.
 Before init or adopt, or with --offline, only that file changes: copy it to each machine.
+While the machines are stopped, even before init, all commands but add and list need --offline.
 remove, revoke-previous, set-role and set-rules exit with 1 if a machine has not confirmed the stored change.`,
 	}
 	command.PersistentFlags().Bool("offline", false, "change only this host's users.toml, as after the loss of every admin secret")
@@ -91,7 +91,7 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 }
 
 // findAdoptedCluster returns nil if only the users file counts. After init, the nodes must confirm that.
-// So they must for rotate, which replaces a valid secret, because the cluster file may be a copy from before init.
+// The cluster file may be a copy from before init, so they always must for a command that can withdraw access or replace a secret.
 func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adminclient.Client, error) {
 	if isOffline, _ := command.Flags().GetBool("offline"); isOffline {
 		return nil, nil
@@ -100,14 +100,16 @@ func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adm
 	if err == nil && client.GetDocument() != nil {
 		return client, nil
 	}
-	needsConfirmation := cluster.Incarnation != 0 || command.Name() == "rotate"
-	if err == nil && needsConfirmation && !client.IsUnadopted(command.Context()) {
-		err = errors.New("no node has returned the configuration document, and no majority confirms that the cluster has none")
+	needsConfirmation := cluster.Incarnation != 0 || command.Name() != "add" && command.Name() != "list"
+	if err == nil {
+		err = client.CheckUnadopted(command.Context())
 	}
 	own, _ := adminapi.GetSecurityDirectory(cluster).ReadUsers() // This host needs no users file.
 	if err != nil && (needsConfirmation || own.GetRevision() > 0) {
 		return nil, fmt.Errorf("%w\nnothing was changed, so each user keeps its previous access: repeat the command once the nodes respond; "+
 			"to use only this host's file, add --offline", err)
+	} else if err != nil {
+		command.PrintErrln("using only this host's users.toml, because the cluster file has no incarnation and too few nodes respond")
 	}
 	return nil, nil
 }

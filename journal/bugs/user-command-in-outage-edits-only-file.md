@@ -7,8 +7,11 @@
 **Fix.** With an incarnation in the cluster file, a user command needs the document, or a majority that confirms that there is none. `restart`, `drain` and `member` need the document or a node with data. `recover` looks for the document again after it has surveyed the nodes.
 A checker of that fix closed two gaps. `user rotate` needs that confirmation with any cluster file, because a copy from before `init` has no incarnation. And `restart`, `drain` and `member` look for the document again once a shard has a leader, because the only node that responded may have had data but no `configuration/`; they then ran without a plan.
 
-**Cost.** A stopped cluster without a configuration group needs `--offline` too, as does `user rotate` before the machines start. Without a group, `restart`, `drain` and `member` make one more discovery.
+With a cluster file from before `init`, an outage looks like the time before the machines start. So every command that can withdraw access now needs the confirmation too.
+Empty nodes count only if every machine responds, because a wiped majority had confirmed that there is no document. The command asks every node; with one random node of each machine, it refused by chance while single nodes were down.
 
-**Open.** A cluster file from before `init` has no incarnation, so with it and unshared users, an outage still looks like the time before `init` to the other user commands, which scripts run before the machines start: `TestKnownIssueUserCommandWithAClusterFileFromBeforeInitEditsOnlyTheFile`.
+**Cost.** A stopped cluster without a configuration group needs `--offline` too, as do all commands but `add` and `list` before the machines start. Without a group, `restart`, `drain` and `member` make one more discovery.
 
-**Tests.** `TestCommandsChangeNothingWhileTheConfigurationIsUnknown`, `TestRotationInAnOutageKeepsTheSecretWithAClusterFileFromBeforeInit`, `TestCommandThatBeginsWithoutTheDocumentStoresItsPlan`. The path of `recover` has none.
+**Limits.** With that file and no response, `add` and `list` still use only the operator's file, and say so. The manual runs `user add` before the machines start, with the same files and the same refused connections. Neither command withdraws access.
+
+**Tests.** `TestCommandsChangeNothingWhileTheConfigurationIsUnknown`, `TestRotationInAnOutageKeepsTheSecretWithAClusterFileFromBeforeInit`, `TestWithdrawalsInAnOutageFailWithAClusterFileFromBeforeInit`, `TestUserCommandsEditTheFileBeforeInit`, `TestUserCommandWithoutAGroupNeedsOnlyOneNodeOfEachMachine`, `TestCommandThatBeginsWithoutTheDocumentStoresItsPlan`. The path of `recover` has none.

@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 func TestCommandsChangeNothingWhileTheConfigurationIsUnknown(t *testing.T) {
@@ -57,6 +58,53 @@ func TestRotationInAnOutageKeepsTheSecretWithAClusterFileFromBeforeInit(t *testi
 	require.Contains(t, c.requireFailure("user", "rotate", "admin"), "add --offline")
 	c.startMachines("m1", "m2")
 	c.waitForOutput("stored the users", "user", "rotate", "admin")
+}
+
+func TestWithdrawalsInAnOutageFailWithAClusterFileFromBeforeInit(t *testing.T) {
+	c, seeds := startClusterWithUsers(t, "former")
+	c.copyFile("first/cluster.toml", "operator/cluster.toml")
+	expectedUsers, err := os.ReadFile(c.getPath("operator/security/users.toml"))
+	require.NoError(t, err)
+	c.killMachines(firstMachines...)
+	for _, wipedMachines := range [][]string{nil, {"m3"}, {"m2"}} {
+		c.removePath("", wipedMachines...)
+		c.startMachines(wipedMachines...)
+		for _, command := range []string{"rotate admin", "remove former", "set-role former read-only", "set-rules former --allow=@read", "revoke-previous former"} {
+			require.Contains(t, c.requireFailure(strings.Fields("user "+command)...), "add --offline", command)
+		}
+	}
+	actualUsers, err := os.ReadFile(c.getPath("operator/security/users.toml"))
+	require.NoError(t, err)
+	require.Equal(t, expectedUsers, actualUsers)
+	c.startMachines("m1")
+	c.waitForReply("PONG", seeds[2], "former", "PING")
+}
+
+func TestUserCommandsEditTheFileBeforeInit(t *testing.T) {
+	c := startMachines(t, "--tls")
+	c.requireSuccess("user", "add", "first", "read-write")
+	c.requireSuccess("user", "remove", "first")
+	c.killMachines(firstMachines...)
+	assert.Contains(t, c.requireSuccess("user", "add", "second", "read-write"), "only this host's users.toml")
+	c.requireSuccess("user", "set-role", "second", "feed", "--offline")
+	assert.Regexp(t, `second +feed`, c.requireSuccess("user", "list"))
+}
+
+func TestUserCommandWithoutAGroupNeedsOnlyOneNodeOfEachMachine(t *testing.T) {
+	c, _ := startClusterWithUsers(t)
+	nodes := c.getClient().GetCluster().Nodes
+	c.removePath("configuration", firstMachines...)
+	c.startMachines("m1", "m2")
+	client := c.getClient()
+	for _, node := range nodes {
+		if node.Shard > 0 && node.Machine != "m3" {
+			require.NoError(t, supervisor.Directory(c.getPath(node.Machine)).HoldNode(node.ID))
+			testcluster.WaitUntil(t, func() error { return killGroupNode(t.Context(), client, node) })
+		}
+	}
+	for range 5 {
+		c.requireSuccess("user", "list")
+	}
 }
 
 func TestCommandThatBeginsWithoutTheDocumentStoresItsPlan(t *testing.T) {

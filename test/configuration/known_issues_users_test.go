@@ -27,16 +27,6 @@ func TestKnownIssueUnmarkedSnapshotWithoutAnIdentityDirectoryAdmitsARemovedUser(
 	c.waitForReply("PONG", seeds[0], "former", "PING")
 }
 
-// journal/bugs/user-command-in-outage-edits-only-file.md
-func TestKnownIssueUserCommandWithAClusterFileFromBeforeInitEditsOnlyTheFile(t *testing.T) {
-	c, seeds := startClusterWithUsers(t, "former")
-	c.killMachines(firstMachines...)
-	c.copyFile("first/cluster.toml", "operator/cluster.toml")
-	c.requireSuccess("user", "remove", "former") // The correct result is a failure.
-	c.startMachines(firstMachines...)
-	c.waitForReply("PONG", seeds[0], "former", "PING")
-}
-
 // journal/bugs/second-restore-keeps-older-users.md. The test writes users.toml as a restore of release 0.4.0 does.
 func TestKnownIssueUsersFileOfAnEarlierRestoreOutranksALaterBackup(t *testing.T) {
 	c, seeds := startClusterWithUsers(t)

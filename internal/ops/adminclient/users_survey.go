@@ -41,26 +41,51 @@ func (c *Client) selectMachineNodes() (selected []topology.Node) {
 }
 
 // IsUnadopted reports whether the machines of a shard's majority respond, and no responding node has a document of this cluster.
-// Its users then change only through the files.
+// Its users then change only through the files. It asks one random node of each machine, so the caller must repeat it.
 func (c *Client) IsUnadopted(ctx context.Context) bool {
+	survey := c.surveyAdoption(ctx, c.selectMachineNodes())
+	return !survey.hasDocument && c.holdsAnyMajority(survey.respondingNodes)
+}
+
+// CheckUnadopted is IsUnadopted for a command that asks once. Empty nodes count only if every machine responds, as before init,
+// because a silent machine may have the document that they have lost.
+func (c *Client) CheckUnadopted(ctx context.Context) error {
+	survey := c.surveyAdoption(ctx, c.cluster.Nodes)
+	hasSilentMachine := slices.ContainsFunc(c.cluster.Nodes, func(node topology.Node) bool { return !topology.HasMachine(survey.respondingNodes, node.Machine) })
+	if survey.hasDocument || hasSilentMachine && !c.holdsAnyMajority(survey.nodesWithData) {
+		return errors.New("no node has returned the configuration document, and no majority with data confirms that the cluster has none")
+	}
+	return nil
+}
+
+type adoptionSurvey struct {
+	hasDocument bool
+	// respondingNodes have no document, and include nodesWithData.
+	respondingNodes, nodesWithData []topology.Node
+}
+
+func (c *Client) surveyAdoption(ctx context.Context, nodes []topology.Node) (survey adoptionSurvey) {
 	defer c.pooled.CloseIdleConnections() // An admin port admits few connections.
 	var mutex sync.Mutex
-	var respondingNodes []topology.Node
-	hasDocument := false
-	_ = ForEachNode(c.selectMachineNodes(), func(node topology.Node) error { // A silent node does not count.
+	_ = ForEachNode(nodes, func(node topology.Node) error { // A silent node does not count.
 		status, err := c.GetStatus(ctx, node)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if origin := status.Replica.GetHistory().Origin; status.Configuration.Revision != (configuration.Revision{}) {
-			hasDocument = hasDocument || origin == 0 || c.cluster.AcceptsIncarnation(origin)
+			survey.hasDocument = survey.hasDocument || origin == 0 || c.cluster.AcceptsIncarnation(origin)
 		} else if err == nil {
-			respondingNodes = append(respondingNodes, node)
+			if survey.respondingNodes = append(survey.respondingNodes, node); status.Replica.Term > 0 {
+				survey.nodesWithData = append(survey.nodesWithData, node)
+			}
 		}
 		return err
 	})
-	return !hasDocument && slices.ContainsFunc(slot.ListShards(c.cluster.ShardCount), func(shard int) bool {
-		return holdsMajority(respondingNodes, c.cluster.GetLayout(shard))
-	})
+	return survey
+}
+
+// holdsAnyMajority is holdsMajority for at least one shard.
+func (c *Client) holdsAnyMajority(nodes []topology.Node) bool {
+	return slices.ContainsFunc(slot.ListShards(c.cluster.ShardCount), func(shard int) bool { return holdsMajority(nodes, c.cluster.GetLayout(shard)) })
 }
 
 // holdsMajority reports whether the machines of nodes have a majority of the voters of layout.
