@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -85,7 +84,13 @@ func RunImport(ctx context.Context, source Source, options Options) (Result, err
 		err = run.loadImportState(inventory)
 	}
 	if err == nil && !options.IsDryRun {
-		if err = SaveState(run.result.StatePaths[0], run.state); err != nil {
+		if run.keys != nil {
+			err = run.logSourceKeys(inventory.Identity)
+		}
+		if err == nil {
+			err = SaveState(run.result.StatePaths[0], run.state)
+		}
+		if err != nil {
 			err = fmt.Errorf("--state-dir must be a writable directory: %w", err)
 		}
 	}
@@ -115,6 +120,8 @@ type importRun struct {
 	stateMutex sync.Mutex
 	state      *importState
 	result     Result
+	// keys is Inventory.Keys.
+	keys *KeySet
 }
 
 // computeTTL returns the milliseconds that remain for record, rounded up, or 0 if it never expires.
@@ -165,14 +172,23 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 			}
 		},
 	}
-	writeBatch := func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) }
-	finishBatch := func(current *batch) error {
-		addProgress(len(current.records))
-		r.result.CreatedCount = createdCount.Load()
-		return nil
+	// writeRange passes each batch to noteSubmitted before its writes, and to noteAcknowledged after them. Both edit r.state.
+	writeRange := func(selected recordRange, noteSubmitted, noteAcknowledged func(*batch)) error {
+		return r.forEachBatch(ctx, selected, batchSteps{
+			prepare: func(current *batch) error {
+				current.records = r.selectUnsubmittedRecords(current.records)
+				return r.logWrites(current.records, markerSubmitted, func(*importState) { noteSubmitted(current) })
+			},
+			process: func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) },
+			finish: func(current *batch) error {
+				addProgress(len(current.records))
+				r.result.CreatedCount = createdCount.Load()
+				return r.logWrites(current.records, markerAcknowledged, func(*importState) { noteAcknowledged(current) })
+			},
+		})
 	}
 	for r.CreatesUncertain && len(r.state.UncertainRanges) > 0 {
-		if err := r.forEachBatch(ctx, r.state.UncertainRanges[0], batchSteps{process: writeBatch, finish: finishBatch}); err != nil {
+		if err := writeRange(r.state.UncertainRanges[0], func(*batch) {}, func(*batch) {}); err != nil {
 			return err
 		}
 		if err := r.updateState(func(state *importState) { state.UncertainRanges = state.UncertainRanges[1:] }); err != nil {
@@ -180,27 +196,22 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 		}
 	}
 	var submittedCount, acknowledgedCount int64
-	return r.forEachBatch(ctx, recordRange{Start: r.state.Next, RecordCount: allRecords.RecordCount}, batchSteps{
-		prepare: func(current *batch) error {
-			return r.updateState(func(state *importState) {
-				submittedCount = current.countAtEnd
-				state.Submitted, state.PendingCount = new(current.end), submittedCount-acknowledgedCount
-			})
-		},
-		process: writeBatch,
-		finish: func(current *batch) error {
-			return errors.Join(finishBatch(current), r.updateState(func(state *importState) {
-				acknowledgedCount = current.countAtNext
-				state.Next, state.PendingCount = current.next, submittedCount-acknowledgedCount
-			}))
-		},
+	return writeRange(recordRange{Start: r.state.Next, RecordCount: allRecords.RecordCount}, func(current *batch) {
+		submittedCount = current.countAtEnd
+		r.state.Submitted, r.state.PendingCount = new(current.end), submittedCount-acknowledgedCount
+	}, func(current *batch) {
+		acknowledgedCount = current.countAtNext
+		r.state.Next, r.state.PendingCount = current.next, submittedCount-acknowledgedCount
 	})
 }
 
 func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 	addProgress := r.BeginPhase("compared", totalCount)
-	return r.forEachBatch(ctx, allRecords, batchSteps{process: r.compareBatch, finish: func(current *batch) error {
+	err := r.forEachBatch(ctx, allRecords, batchSteps{process: r.compareBatch, finish: func(current *batch) error {
 		for index, outcome := range current.outcomes {
+			if r.keys != nil {
+				r.keys.addFlags(computeKeyDigest(current.records[index].Key), flagCompared)
+			}
 			if current.records[index].Unsupported != "" {
 				outcome = OutcomeUnsupported
 			}
@@ -211,6 +222,13 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 		addProgress(len(current.records))
 		return nil
 	}})
+	if err != nil || r.keys == nil {
+		return err
+	}
+	if lostCount := r.keys.countUncomparedKeys(time.Now()); lostCount > 0 {
+		return fmt.Errorf("the source has lost %d unexpired keys during the import; stop its writers and its eviction", lostCount)
+	}
+	return nil
 }
 
 // reportUncertainKeys follows a complete comparison. It keeps only the uncertain ranges that have a missing key.
@@ -223,7 +241,7 @@ func (r *importRun) reportUncertainKeys(ctx context.Context) error {
 		previousCount := r.result.UncertainCount
 		err := r.forEachBatch(ctx, uncertain, batchSteps{process: r.compareBatch, finish: func(current *batch) error {
 			for index, outcome := range current.outcomes {
-				if outcome == OutcomeMissing {
+				if outcome == OutcomeMissing && (r.keys == nil || r.keys.getFlags(computeKeyDigest(current.records[index].Key))&flagAcknowledged == 0) {
 					r.result.UncertainCount++
 					r.OnMismatch(current.records[index], OutcomeUncertain)
 				}
@@ -237,7 +255,11 @@ func (r *importRun) reportUncertainKeys(ctx context.Context) error {
 			remainingRanges = append(remainingRanges, uncertain)
 		}
 	}
-	return r.updateState(func(state *importState) { state.UncertainRanges, state.PersistentCount = remainingRanges, 0 })
+	err := r.updateState(func(state *importState) { state.UncertainRanges, state.PersistentCount = remainingRanges, 0 })
+	if err != nil || len(remainingRanges) > 0 {
+		return err
+	}
+	return r.removeKeyLogs()
 }
 
 func (r *importRun) compareBatch(ctx context.Context, current *batch) error {

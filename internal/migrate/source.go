@@ -72,4 +72,6 @@ type Inventory struct {
 	Location string
 	// PersistentCount is the number of keys without a TTL in a source that can lose keys and keep its Location.
 	PersistentCount int64
+	// Keys is nil if the source can neither lose nor repeat a key.
+	Keys *KeySet
 }

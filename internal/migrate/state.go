@@ -51,6 +51,8 @@ type importState struct {
 	Locations []string `json:"locations,omitzero"`
 	// PersistentCount is the highest Inventory.PersistentCount since the last complete comparison.
 	PersistentCount int64 `json:"persistent_count,omitzero"`
+	// KeyLog is zero without Inventory.Keys, and after a complete comparison that leaves no uncertain key.
+	KeyLog keyLog `json:"key_log,omitzero"`
 }
 
 // skipPendingRecords moves the records that an interrupted run may have submitted to UncertainRanges.
@@ -156,7 +158,11 @@ func (r *importRun) loadImportState(inventory Inventory) error {
 	}
 	r.state.Incarnation, r.state.PersistentCount = cmp.Or(r.state.Incarnation, r.Incarnation), inventory.PersistentCount
 	r.state.skipPendingRecords()
-	return nil
+	if r.keys = inventory.Keys; r.keys == nil {
+		return nil
+	}
+	r.keys.sortEntries()
+	return r.loadKeyLogs()
 }
 
 // loadLocationStates finds the runs that have read other processes at location, whose positions have no meaning in the present ones.
@@ -186,7 +192,9 @@ func (r *importRun) loadLocationStates(location string) (persistentCount int64, 
 		r.result.StatePaths, persistentCount = append(r.result.StatePaths, path), max(persistentCount, state.PersistentCount)
 		hasSubmitted := state.Submitted == nil || *state.Submitted != Position{}
 		if state.discardPositions(); hasSubmitted {
-			r.state = cmp.Or(r.state, &state)
+			successor := state
+			successor.KeyLog = keyLog{}
+			r.state = cmp.Or(r.state, &successor)
 		}
 		// A failover can return to those processes, after this run has written more.
 		if !r.IsDryRun {
@@ -200,10 +208,7 @@ func (r *importRun) loadLocationStates(location string) (persistentCount int64, 
 
 // updateState applies edit to r.state, and saves it. It may be called concurrently.
 func (r *importRun) updateState(edit func(state *importState)) error {
-	r.stateMutex.Lock()
-	defer r.stateMutex.Unlock()
-	edit(r.state)
-	return SaveState(r.result.StatePaths[0], r.state)
+	return r.logWrites(nil, markerSubmitted, edit)
 }
 
 // LoadState decodes the state file at path into state, which it leaves unchanged if there is no file.

@@ -27,6 +27,8 @@ type page struct {
 	records     []migrate.Record
 	valueSizes  []int
 	start, next migrate.Position
+	// ttlLatency is the most by which the ExpiryTime of a record is late.
+	ttlLatency time.Duration
 }
 
 // forEachPage visits the pages from position on. Its partition is the index of a primary, and its offset a cursor.
@@ -105,10 +107,12 @@ func (p *page) describeKeys(ctx context.Context, keys []string) error {
 		sizes[index], ttls[index] = pipeline.StrLen(ctx, key), redis.NewIntCmd(ctx, "pttl", key)
 		_ = pipeline.Process(ctx, ttls[index]) // It only queues the command.
 	}
+	requestTime := time.Now()
 	if err := executePipeline(ctx, pipeline, isWrongType); err != nil {
 		return err
 	}
 	now := time.Now()
+	p.ttlLatency = now.Sub(requestTime)
 	var otherIndexes []int
 	for index, key := range keys {
 		const missingKeyTTL, maxMilliseconds = -2, 1 << 43
@@ -132,7 +136,7 @@ func (p *page) describeKeys(ctx context.Context, keys []string) error {
 
 // CheckRecords implements migrate.Source.
 func (s *Source) CheckRecords(ctx context.Context, addProgress func(int)) (migrate.Inventory, error) {
-	inventory := migrate.Inventory{Identity: s.identity, Location: fmt.Sprint("database ", s.seed.DB, " at ", s.seed.Addr)}
+	inventory := migrate.Inventory{Identity: s.identity, Location: fmt.Sprint("database ", s.seed.DB, " at ", s.seed.Addr), Keys: new(migrate.KeySet)}
 	for _, status := range s.initialStatuses {
 		inventory.PersistentCount += status.persistentCount
 	}
@@ -143,6 +147,10 @@ func (s *Source) CheckRecords(ctx context.Context, addProgress func(int)) (migra
 		addProgress(len(current.records))
 		for _, record := range current.records {
 			if record.Unsupported == "" {
+				if !record.ExpiryTime.IsZero() {
+					record.ExpiryTime = record.ExpiryTime.Add(-current.ttlLatency)
+				}
+				inventory.Keys.AddKey(record.Key, record.ExpiryTime)
 				continue
 			}
 			if unsupportedCount++; unsupportedCount <= maxListedCount {
