@@ -69,6 +69,9 @@ func (r *importReport) printResult(result migrate.Result, elapsed time.Duration)
 	if result.UncertainCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d missing keys were either never written, or written by an earlier run and deleted since; that run was interrupted, or the source has restarted. "+
 			"If none of them was deleted, repeat the command with --create-uncertain; --list-all lists them", result.UncertainCount))
+		if result.HasUnidentifiedState {
+			err = errors.Join(err, fmt.Errorf("that run may be one of release 0.4.0, whose state files do not name their source; if none is of this import, delete %s instead", result.FormatStatePaths()))
+		}
 	}
 	if count := counts[migrate.OutcomeMissing] - result.UncertainCount; count > 0 {
 		err = errors.Join(err, fmt.Errorf("%d keys were deleted from the cluster, dropped by a restore or added to the source since the import began; to create them, delete %s and repeat the command", count, result.FormatStatePaths()))

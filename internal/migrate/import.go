@@ -62,6 +62,8 @@ type Result struct {
 	StatePaths []string
 	// IsResumed is true if an earlier run has written some or all records.
 	IsResumed bool
+	// HasUnidentifiedState is true if StatePaths has files of release 0.4.0 that may also be of other imports.
+	HasUnidentifiedState bool
 }
 
 // FormatStatePaths names the files whose deletion starts a new import.
@@ -81,7 +83,7 @@ func RunImport(ctx context.Context, source Source, options Options) (Result, err
 		}
 	}
 	if err == nil {
-		err = run.loadImportState(inventory)
+		err = run.loadImportState(ctx, inventory)
 	}
 	if err == nil && !options.IsDryRun {
 		if run.keys != nil {

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -108,7 +109,7 @@ func (r *importRun) isUnrelatedState(state *importState) (bool, error) {
 }
 
 // loadImportState sets r.state, and appends the files that earlier runs have written under other names to r.result.StatePaths.
-func (r *importRun) loadImportState(inventory Inventory) error {
+func (r *importRun) loadImportState(ctx context.Context, inventory Inventory) error {
 	// Earlier versions included the incarnation in the name, which adopt and restore change.
 	var paths []string
 	for _, identity := range append([]string{inventory.Identity}, inventory.LegacyIdentities...) {
@@ -152,6 +153,11 @@ func (r *importRun) loadImportState(inventory Inventory) error {
 		return fmt.Errorf("the source has %d keys without a TTL, but had %d in an incomplete run of this import; restore its keys, or delete %s to start a new import",
 			inventory.PersistentCount, expectedCount, r.result.FormatStatePaths())
 	}
+	if r.state == nil {
+		if err := r.loadUnidentifiedStates(ctx, inventory); err != nil {
+			return err
+		}
+	}
 	r.state = cmp.Or(r.state, &importState{StartTime: time.Now(), Submitted: new(Position{})})
 	if inventory.Location != "" && !slices.Contains(r.state.Locations, location) {
 		r.state.Locations = append(r.state.Locations, location)
@@ -165,18 +171,29 @@ func (r *importRun) loadImportState(inventory Inventory) error {
 	return r.loadKeyLogs()
 }
 
-// loadLocationStates finds the runs that have read other processes at location, whose positions have no meaning in the present ones.
-// It returns their highest PersistentCount.
-func (r *importRun) loadLocationStates(location string) (persistentCount int64, err error) {
+// listOtherStatePaths returns the state files that r.result.StatePaths lacks.
+func (r *importRun) listOtherStatePaths() (paths []string, err error) {
 	entries, err := os.ReadDir(r.StateDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("--state-dir must be a readable directory: %w", err)
+		return nil, fmt.Errorf("--state-dir must be a readable directory: %w", err)
 	}
 	for _, entry := range entries {
 		path := filepath.Join(r.StateDirectory, entry.Name())
-		if !strings.HasPrefix(entry.Name(), stateFilePrefix) || !strings.HasSuffix(path, stateFileSuffix) || slices.Contains(r.result.StatePaths, path) {
-			continue
+		if strings.HasPrefix(entry.Name(), stateFilePrefix) && strings.HasSuffix(path, stateFileSuffix) && !slices.Contains(r.result.StatePaths, path) {
+			paths = append(paths, path)
 		}
+	}
+	return paths, nil
+}
+
+// loadLocationStates finds the runs that have read other processes at location, whose positions have no meaning in the present ones.
+// It returns their highest PersistentCount.
+func (r *importRun) loadLocationStates(location string) (persistentCount int64, err error) {
+	paths, err := r.listOtherStatePaths()
+	if err != nil {
+		return 0, err
+	}
+	for _, path := range paths {
 		var state importState
 		if err := LoadState(path, &state); err != nil {
 			return 0, err

@@ -114,6 +114,14 @@ func TestNoRepeatRecreatesADeletedKey(t *testing.T) {
 			r.writeLegacyState(incarnation, ", HasMultilineFields:false", 2)
 			return []string{r.path}
 		}},
+		{"0.4.0,restarted-source", uncertainMessage, func(r repeatedImport) []string {
+			server, address := startSourceServer(r.t)
+			require.NoError(r.t, server.MSet(r.t.Context(), r.deletedKey, 100, r.otherKey, 100).Err())
+			r.executeCommand("SET", r.deletedKey, "100")
+			r.executeCommand("SET", r.otherKey, "100")
+			r.writeLegacyServerState()
+			return []string{address}
+		}},
 		{"restarted-source", uncertainMessage, func(r repeatedImport) []string {
 			port, directory := testcluster.ReservePorts(r.t, 1), r.t.TempDir()
 			server, address := r.importFromServer(port, "--dir", directory)
@@ -143,12 +151,55 @@ func TestNoRepeatRecreatesADeletedKey(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStateOfRelease040IsNotFoundAfterARestore(t *testing.T) {
+func TestStateOfRelease040AppliesAfterARestore(t *testing.T) {
 	const formerIncarnation = 1
-	r := repeatedImport{fixture: startFixture(t, testcluster.Options{}), deletedKey: "card:1", content: "card:1,100\n"}
-	r.writeLegacyState(formerIncarnation, "", 1)
-	r.executeCommand("DEL", r.deletedKey)
-	r.requireImport("created 1 keys", r.writeFile("cards.csv", r.content)) // The correct result is a missing key.
+	cluster := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	for index, variant := range []struct {
+		name                                string
+		lastLine                            int
+		isRestored, hasKey, isPossibleMatch bool
+	}{
+		{"complete", 2, true, true, true},
+		{"complete,all-keys-deleted", 2, true, false, true},
+		{"interrupted", 0, true, true, true},
+		{"other-file", 3, true, true, false},
+		{"other-interrupted-file", 0, true, false, false},
+		{"not-restored", 2, false, true, false},
+	} {
+		t.Run(variant.name, func(t *testing.T) {
+			r := repeatedImport{fixture: cluster.newSubtest(t), deletedKey: fmt.Sprint("deleted:", index), otherKey: fmt.Sprint("other:", index)}
+			r.content = r.deletedKey + ",100\n" + r.otherKey + ",100\n"
+			r.writeLegacyState(formerIncarnation, "", variant.lastLine)
+			r.executeCommand("DEL", r.deletedKey)
+			if variant.hasKey {
+				r.executeCommand("SET", r.otherKey, "100")
+			}
+			options := r.buildOptions(formerIncarnation + 1)
+			options.IsClusterRestored = func() (bool, error) { return variant.isRestored, nil }
+			for _, createsUncertain := range []bool{false, false, true} {
+				options.CreatesUncertain = createsUncertain
+				result, err := migrate.RunImport(t.Context(), openFile(t, r.writeFile("cards.csv", r.content)), options)
+				require.NoError(t, err)
+				isUncertain := variant.isPossibleMatch && !createsUncertain
+				require.Equal(t, isUncertain, result.UncertainCount > 0)
+				require.Equal(t, isUncertain, r.executeCommand("EXISTS", r.deletedKey).Integer == 0)
+			}
+		})
+	}
+}
+
+// writeLegacyServerState writes the state file of a complete import of release 0.4.0 from a process that has ended.
+func (f *fixture) writeLegacyServerState() {
+	f.writeFile("leasekv-import-0123456789abcdef.json", `{"start_time":"2027-01-01T00:00:00Z","next":{"partition":1,"offset":0}}`)
+}
+
+// A source of which the cluster has no key must be imported. That leaves the bug of journal/bugs/import-recreates-deleted-keys.md.
+func TestKnownIssueStateOfRelease040IsIgnoredIfAllKeysWereDeleted(t *testing.T) {
+	f := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	server, address := startSourceServer(t)
+	require.NoError(t, server.Set(t.Context(), "deleted", 100, 0).Err())
+	f.writeLegacyServerState()
+	f.requireImport("created 1 keys", address) // The correct result is a missing key, if the state file is of this source.
 }
 
 // replaceStateIncarnation makes the only state file that of another incarnation.
