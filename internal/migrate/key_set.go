@@ -54,7 +54,7 @@ type KeySet struct {
 func (s *KeySet) AddKey(key string, earliestExpiryTime time.Time) {
 	entry := keyEntry{digest: computeKeyDigest(key), expirySeconds: math.MaxUint32}
 	if !earliestExpiryTime.IsZero() {
-		entry.expirySeconds = uint32(min(max(earliestExpiryTime.Unix(), minLoggedExpirySeconds), math.MaxUint32))
+		entry.expirySeconds = uint32(min(max(earliestExpiryTime.Unix(), minLoggedExpirySeconds), math.MaxUint32-1))
 	}
 	s.entries = append(s.entries, entry)
 }
@@ -85,6 +85,15 @@ func (s *KeySet) addFlags(digest keyDigest, flags keyFlags) {
 	} else {
 		s.addedKeyFlags[digest] |= flags
 	}
+}
+
+func (s *KeySet) countPersistentKeys() (count int64) {
+	for _, entry := range s.entries {
+		if entry.expirySeconds == math.MaxUint32 {
+			count++
+		}
+	}
+	return count
 }
 
 // countUncomparedKeys omits the keys that may have expired by now.

@@ -50,7 +50,7 @@ type importState struct {
 	UncertainRanges []recordRange `json:"uncertain_ranges,omitzero"`
 	// Locations holds a digest of the cluster's ID and each Inventory.Location.
 	Locations []string `json:"locations,omitzero"`
-	// PersistentCount is the highest Inventory.PersistentCount since the last complete comparison.
+	// PersistentCount is the number of Inventory.Keys without a TTL, until a complete comparison.
 	PersistentCount int64 `json:"persistent_count,omitzero"`
 	// KeyLog is zero without Inventory.Keys, and after a complete comparison that leaves no uncertain key.
 	KeyLog keyLog `json:"key_log,omitzero"`
@@ -162,12 +162,13 @@ func (r *importRun) loadImportState(ctx context.Context, inventory Inventory) er
 	if inventory.Location != "" && !slices.Contains(r.state.Locations, location) {
 		r.state.Locations = append(r.state.Locations, location)
 	}
-	r.state.Incarnation, r.state.PersistentCount = cmp.Or(r.state.Incarnation, r.Incarnation), inventory.PersistentCount
+	r.state.Incarnation = cmp.Or(r.state.Incarnation, r.Incarnation)
 	r.state.skipPendingRecords()
 	if r.keys = inventory.Keys; r.keys == nil {
 		return nil
 	}
 	r.keys.sortEntries()
+	r.state.PersistentCount = r.keys.countPersistentKeys()
 	return r.loadKeyLogs()
 }
 

@@ -98,7 +98,7 @@ func (s *repeatingSource) CheckRecords(context.Context, func(int)) (migrate.Inve
 	keys.AddKey(s.repeatedKey, time.Time{})
 	keys.AddKey(s.otherKey, time.Time{})
 	keys.AddKey("expired", time.Now())
-	return migrate.Inventory{Identity: "repeating", Keys: keys}, nil
+	return migrate.Inventory{Identity: "repeating", PersistentCount: 2, Keys: keys}, nil
 }
 
 func (s *repeatingSource) ReadRecords(_ context.Context, start migrate.Position, visit migrate.Visitor) error {
@@ -157,4 +157,23 @@ func TestKeyThatTheSourceRepeatsIsNotRecreated(t *testing.T) {
 			f.requireValue(source.otherKey, "100")
 		})
 	}
+}
+
+// A hash without a TTL ends with its last field, which INFO does not count as an expired key.
+func TestSkippedHashMayExpireDuringAnImport(t *testing.T) {
+	f, ctx := startFixture(t, testcluster.Options{ReplicaCount: 1}), t.Context()
+	server, address := startSourceServer(t)
+	require.NoError(t, server.Set(ctx, "card", 100, 0).Err())
+	require.NoError(t, server.HSet(ctx, "session", "user", 1).Err())
+	require.NoError(t, server.HExpire(ctx, "session", time.Hour, "user").Err())
+	source, err := redissource.Open(ctx, address, redissource.Options{SkipsUnsupported: true})
+	require.NoError(t, err)
+	defer source.Close()
+	require.ErrorIs(t, f.importWithFault(&failingSource{source, 0}, "", nil), io.ErrUnexpectedEOF)
+	require.NoError(t, server.HPExpire(ctx, "session", 100*time.Millisecond, "user").Err())
+	testcluster.WaitForValue(t, "1", func() string { return fmt.Sprint(server.DBSize(ctx).Val()) })
+	_, err = source.CheckRecords(ctx, func(int) {})
+	require.NoError(t, err)
+	f.requireImport("1 equal", address, "--skip-unsupported")
+	f.requireValue("card", "100")
 }

@@ -15,6 +15,8 @@ type primaryStatus struct {
 	keyCount, persistentCount int64
 	// expiredCount is the number of keys that have expired in any database.
 	expiredCount int64
+	// expiredFieldCount is that of hash fields. A hash ends with its last field, and expiredCount omits it.
+	expiredFieldCount int64
 }
 
 func parseStatus(info *redis.InfoCmd, database int) (status primaryStatus, err error) {
@@ -24,6 +26,10 @@ func parseStatus(info *redis.InfoCmd, database int) (status primaryStatus, err e
 	status.runID, status.role = info.Item("Server", "run_id"), info.Item("Replication", "role")
 	if status.expiredCount, err = strconv.ParseInt(cmp.Or(info.Item("Stats", "expired_keys"), "0"), 10, 64); err != nil {
 		return status, fmt.Errorf("INFO expired_keys: %w", err)
+	}
+	// The first name is that of Valkey, and the second that of Redis.
+	if status.expiredFieldCount, err = strconv.ParseInt(cmp.Or(info.Item("Stats", "expired_fields"), info.Item("Stats", "expired_subkeys"), "0"), 10, 64); err != nil {
+		return status, fmt.Errorf("INFO expired_fields or expired_subkeys: %w", err)
 	}
 	if line := info.Item("Keyspace", fmt.Sprint("db", database)); line != "" {
 		var expiringCount int64
@@ -49,7 +55,7 @@ func (s primaryStatus) checkProcess(initial primaryStatus) error {
 // checkKeyCounts returns an error if s has fewer keys than initial, other than by expiry. The comparison cannot report those keys.
 func (s primaryStatus) checkKeyCounts(initial primaryStatus) error {
 	lostCount := max(initial.persistentCount-s.persistentCount, initial.keyCount-s.keyCount-max(s.expiredCount-initial.expiredCount, 0))
-	if lostCount > 0 {
+	if lostCount -= max(s.expiredFieldCount-initial.expiredFieldCount, 0); lostCount > 0 {
 		return fmt.Errorf("at least %d of its %d keys were deleted, evicted, moved or given a TTL during the import; stop the writers of the source", lostCount, initial.keyCount)
 	}
 	return nil
