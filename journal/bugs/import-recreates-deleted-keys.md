@@ -7,15 +7,28 @@
 **Fix.** No run submits a row that an earlier one may have submitted. A batch is entered in the state file before it is sent, and a lock excludes a concurrent run. Missing keys among such rows are reported, and only `--create-uncertain` writes them.
 The name has a fixed format and no incarnation; the earlier names are still read. The file of a Redis source is also found by its URL. A signal or a failed source lets the submitted batches finish.
 
-**Cost.** After a kill, the same command usually exits with 1 and needs the flag. After a `restore`, the state file must be deleted. Each batch takes a second write of the state file.
+A `SCAN` repeats keys after the source's table has shrunk, so positions were not enough for Redis. The [list of its keys](import-succeeds-after-source-loses-keys.md) also records each submitted and acknowledged write, and no run submits a key twice.
+
+A state file of 0.4.0 holds only a position, and its name cannot be computed once the `run_id` or the incarnation has changed. An import without a state of its own therefore treats all rows as uncertain if such a file can be its own.
+For a CSV file, that needs a restored cluster, and a position at which one of its batches ends. For Redis, or without a position, it needs a key of the source in the cluster.
+
+**Cost.** A state file of 0.4.0 can be mistaken for that of another import, which then needs the flag, and it costs each new import from Redis or into a restored cluster one more read.
+After a kill, the same command usually exits with 1 and needs the flag. After a `restore`, the state file must be deleted. Each batch takes a second write of the state file.
 
 **Rejected.** `SET ... NX ID` would decide the uncertain rows and the resent writes, but only if every first attempt has the ID. 500,000 such writes with an ID of 8 bytes took 106 bytes of a node's memory each instead of 49, without the feed (one run).
 That lasts for the retention, so an import that fits today could fill a shard, which then refuses debits. It would also not cover hashes, shards below feature version 4, or a resume after the retention.
 
-**Not built.** The change feed could decide those rows while it retains the records.
+A prototype wrote each row by a script that first sets the row's bit in a marker key of the same slot. The key of `TestKnownIssueResentWriteRecreatesADeletedKey` then stayed deleted.
+But a million keys took 28.9 s instead of 13.9 to 15.6 (one run), and `TestImportContinuesThroughFailovers` found 16,384 additional keys. Even if removed at the end, they would reach the feed, and each export and backup taken meanwhile.
+Scripts also need feature version 4 and may change only 1 MiB, so imports during an upgrade, or of the largest values, would fail.
 
-**Open.** Within one run, a write with a lost reply is resent, and recreates a key that was deleted between the attempts; without the resend, every failover would fail the import.
-A `SCAN` that resumes after the source's table has shrunk can repeat keys. The state files of 0.4.0 hold no URL or cluster ID, so they are not found once the `run_id` or the incarnation has changed.
+**Not built.** The change feed could show a deletion before the resend, but not stop a delayed first attempt from executing after the resend and a deletion.
 
-**Test.** `TestNoRepeatRecreatesADeletedKey` and `TestFailedSourceLeavesNoUncertainKey`. The two tests that kill an import now pass the flag, with the same assertions.
-`TestKnownIssueStateOfRelease040IsNotFoundAfterARestore`, `TestKnownIssueResentWriteRecreatesADeletedKey` and `TestKnownIssueResumedScanOfAShrunkSourceRecreatesADeletedKey` show the open cases. No fix of the last was attempted.
+**Open.** Within one run, a write with a lost reply is resent, and recreates a key that was deleted between the attempts. A write that never executed and one whose key was deleted leave the same keys and the same error.
+So the importer must either store something with each write, as both rejected fixes do, or not resend, and then every failover fails the import.
+
+A state file of 0.4.0 is ignored if the cluster has no key of a restarted Redis, or of a CSV file whose import had recorded no batch.
+The files and the keys are then those of a first import from another source, which must succeed.
+
+**Test.** `TestNoRepeatRecreatesADeletedKey`, `TestFailedSourceLeavesNoUncertainKey`, `TestKeyThatTheSourceRepeatsIsNotRecreated` and `TestStateOfRelease040AppliesAfterARestore`. The two tests that kill an import now pass the flag, with the same assertions.
+`TestKnownIssueResentWriteRecreatesADeletedKey` and `TestKnownIssueStateOfRelease040IsIgnoredIfAllKeysWereDeleted` show the open cases.
