@@ -92,7 +92,7 @@ func (d Directory) IsHeld(id raft.NodeID) bool {
 // exited. The wait covers that time, which was up to 4 s for 320 nodes with 100 million keys.
 func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 	const lockTimeout = 10 * time.Second
-	if err := os.MkdirAll(string(d), directoryMode); err != nil {
+	if err := vfs.CreateDirectory(string(d)); err != nil {
 		return nil, fmt.Errorf("data directory: %w", err)
 	}
 	file, err := os.Open(string(d))
