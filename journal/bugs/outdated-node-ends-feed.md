@@ -14,4 +14,4 @@ A gateway's shared connection gets `ASK` instead of the wait. Refusing only on a
 
 Tests: `TestFeedAnswerFromTheDocumentNeedsAConfirmation`, `TestFeedReadIsRoutedByTheConfirmedDocument`, `TestConfirmationDoesNotPauseTheConnectionOfAGateway`, `TestRetiredFeedNeedsTheGroupOrTheShards`.
 Cost: Those commands take a round of admin requests, which concurrent ones share. Once slots have moved, they fail while both the group and a shard have no leader, and a consumer or archiver that starts then reads no shard. Reads of shards with slots are unchanged.
-After a move, 90 nodes that each served 10 `FEEDS` a second refused 6% with `TRYAGAIN`, on 4 busy CPUs. The group's admin ports admit 64 connections. At one a second, or before the move, they refused none.
+At first, large clusters [refused some `FEEDS`](feed-confirmations-overload-large-cluster.md) under load.

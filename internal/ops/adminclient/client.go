@@ -131,6 +131,9 @@ func decodeResponse(node topology.Node, body io.Reader, result any) error {
 	return nil
 }
 
+// unavailableError is a temporary refusal with HTTP status 503, such as that of a port at its limit of connections.
+type unavailableError struct{ error }
+
 // executeRequest passes the body of a successful response to consume, or returns the node's refusal.
 func executeRequest(client *http.Client, node topology.Node, request *http.Request, consume func(io.Reader) error) error {
 	response, err := client.Do(request)
@@ -154,6 +157,8 @@ func executeRequest(client *http.Client, node topology.Node, request *http.Reque
 		return adminapi.ErrFaultsDisabled
 	case isDenied:
 		return fmt.Errorf("%w: %s", ErrAccessDenied, refusal.Error)
+	case response.StatusCode == http.StatusServiceUnavailable:
+		return unavailableError{errors.New(refusal.Error)}
 	}
 	return errors.New(refusal.Error)
 }

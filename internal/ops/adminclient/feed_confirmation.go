@@ -15,8 +15,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// hedgeDelay is the time after which ConfirmFeeds also tries its next proof.
-const hedgeDelay = 100 * time.Millisecond
+const (
+	// hedgeDelay is the time after which ConfirmFeeds also tries its next proof.
+	hedgeDelay = 100 * time.Millisecond
+	// The last proof queries every node, and its load would make the other nodes of a large cluster hedge too.
+	// Its delay therefore grows by hedgeDelayPerNode, up to maxHedgeDelay.
+	hedgeDelayPerNode, maxHedgeDelay = 5 * time.Millisecond, 400 * time.Millisecond
+)
 
 // ConfirmFeeds returns document or a newer one. No shard that the result omits, or lists as starting, had a record at the time of the call
 // beyond its FeedEnds. The proof is a read of the configuration group or, without that, of the shards' slot tables. ctx must have a deadline.
@@ -29,18 +34,34 @@ func (c *Client) ConfirmFeeds(ctx context.Context, view *topology.Cluster, docum
 	if err != nil {
 		return nil, err
 	}
-	proofs := []func(context.Context) error{store.ConfirmDocument, func(ctx context.Context) error { return store.GetClient().confirmNoLaterMove(ctx) }}
+	proofs := []func(context.Context) error{
+		// All nodes share the group's admin connections. If each refused node queried all shards instead, they would overload those too.
+		func(ctx context.Context) error { return retryWhileUnavailable(ctx, store.ConfirmDocument) },
+		func(ctx context.Context) error { return store.GetClient().confirmNoLaterMove(ctx) },
+	}
 	if document.LastMoveID == 0 { // This spares the admin connections of the group, which all nodes share.
 		proofs = slices.Insert(proofs, 0, func(ctx context.Context) error { return client.confirmNoSlotTable(ctx, ownShard) })
 	}
-	if err := runUntilFirstSuccess(ctx, proofs); err != nil {
+	lastDelay := min(max(time.Duration(len(client.cluster.Nodes))*hedgeDelayPerNode, hedgeDelay), maxHedgeDelay)
+	if err := runUntilFirstSuccess(ctx, proofs, lastDelay); err != nil {
 		return nil, err
 	}
 	return store.GetClient().document, nil
 }
 
-// runUntilFirstSuccess starts each further attempt after a failure, or after hedgeDelay.
-func runUntilFirstSuccess(ctx context.Context, attempts []func(context.Context) error) error {
+// retryWhileUnavailable repeats attempt after an unavailableError.
+func retryWhileUnavailable(ctx context.Context, attempt func(context.Context) error) error {
+	return RetryUntilSuccess(ctx, func() error {
+		err := attempt(ctx)
+		if _, isUnavailable := errors.AsType[unavailableError](err); isUnavailable {
+			return err
+		}
+		return MarkPermanent(err)
+	})
+}
+
+// runUntilFirstSuccess starts each further attempt after a failure, or after hedgeDelay. The last one waits for lastDelay instead.
+func runUntilFirstSuccess(ctx context.Context, attempts []func(context.Context) error, lastDelay time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, len(attempts))
@@ -49,7 +70,11 @@ func runUntilFirstSuccess(ctx context.Context, attempts []func(context.Context) 
 		var hedge <-chan time.Time
 		if index < len(attempts) {
 			go func() { results <- attempts[index](ctx) }()
-			hedge = time.After(hedgeDelay)
+			delay := hedgeDelay
+			if index == len(attempts)-2 {
+				delay = lastDelay
+			}
+			hedge = time.After(delay)
 		}
 		select {
 		case <-hedge:
