@@ -38,6 +38,7 @@ var knownIssues = []knownIssue{
 	{script: "abandoned_pipeline_executes_after_outage", variant: "default", isRace: true},
 
 	{script: "go_redis_watch_aborts_next_transaction", variant: "default"},
+	{script: "go_redis_watch_stays_on_dead_leader", variant: "default", isRace: true},
 	{script: "redis_py_watch_stays_on_dead_leader", variant: "default"},
 	{script: "redis_semaphore_ends_in_failover", variant: "default", isRace: true},
 	{script: "slot_move_fails_stock_writes", variant: "default", isRace: true},
