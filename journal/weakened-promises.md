@@ -66,7 +66,7 @@ The 40 contradictions between documents were corrected in the text, or ended wit
 | A rule for `authorize` includes `FORCE` and `INIT` | Text: rules name commands and keys. The example now claims only that it cannot change an existing limit |
 | A read-only script delays writes | Fixed where it had no bound: [hold expiries](bugs/hold-expiries-starve-script.md), [`string.find`](bugs/script-plain-find-exceeds-time-limit.md). The 250 ms of one run are a stated limit |
 | A client without an incarnation can use a foreign cluster | Bug, with a row |
-| One machine that is low on memory stops debits | [Bug](bugs/one-low-machine-stops-debits.md), after two failed attempts |
+| One machine that is low on memory stops debits | [Bug](bugs/one-low-machine-stops-debits.md), after two failed attempts and the emulation of a third |
 | The feed is short, so a long outage of the archiver leaves a gap; a shrink does not wait for consumers | Text: P9 promises an error instead of a silent gap. The [silent one](bugs/feed-omits-emptied-shard.md) is fixed |
 | A retry after a restore, or a second repair, charges again | The retry is a [bug](bugs/debit-retried-after-restore.md). The script's [double refund](bugs/repair-script-refunds-twice.md) is fixed within the retention |
 | A restore or `recover` readmits users | Fixed for [archives](bugs/archive-restores-removed-user.md). Remainders of [`restore`](bugs/second-restore-keeps-older-users.md) and [`recover`](bugs/recover-readmits-removed-user.md) are bugs |

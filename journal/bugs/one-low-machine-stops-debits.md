@@ -25,6 +25,19 @@ Variant B passed 300 seeds of the simulator, 33 of them with a memory fault.
 The last row rejects both. Plain growth passes what the smaller machine can hold, with no refusal. A minority's crash then stops even reads, because a new leader needs that machine for its first commit, and the snapshot does not fit.
 No key can be deleted either. A node cannot tell that machine from one with a leak, because the other nodes on it are other processes too.
 
-**Not tried.** Growth alone should not reach the level critical, so a leader could omit only followers at that level. That needs another field in the response, and debits would still stop while a leak is between low and critical.
+## Omitting only a follower at the level critical
+
+Growth alone should not reach that level, which would avoid the last row. But the rows of a leak remain, because such a follower receives no snapshot.
+
+This was emulated without a prototype: in the replicas' unit fixture, a follower was set to critical, and cut off during writes of 16 KiB. It was then reconnected, and the leader stopped, in a shard of five together with a current follower. One run each, with the same result for three and five nodes:
+
+| Writes that the follower missed | The successor has committed within 60 s |
+|---|---|
+| None, as with the current rule | Yes |
+| 10, which the log still held | Yes |
+| 2,560, or 40 MiB | **No** |
+
+So once the log is compacted, a minority's crash stops reads and deletions too, until the leak ends. Today that leak only stops growth. Refusing again before the compaction would merely postpone the refusal by the size of the log.
+Debits would also still stop while a leak is between low and critical.
 
 **Test.** `TestKnownIssueLowMemoryOfAMinorityStopsGrowth`.
