@@ -4,14 +4,32 @@
 
 | Release | Delay of each link | Slots | Result |
 |---|---|---|---|
-| This one | 30 ms, without load | 0-6000 | Moved in 0.9 s |
-| This one | 30 ms | 0-6000 | Not moved in 60 s. It started again, because the feed had dropped its records |
-| This one, and 0.4.0 | 30 ms | 0-1000 | Moved only when the load ended, after 34 s |
-| This one | None | 0-1000 | Moved only as the load ended, after 31 s. Another run, with 2 ms, took 2.7 s |
-| This one | 5 ms | One without writes | Not moved in about 40 s |
+| Before the fix | 30 ms, without load | 0-6000 | Moved in 0.9 s |
+| Before the fix | 30 ms | 0-6000 | Not moved in 60 s. It started again, because the feed had dropped its records |
+| Before the fix, and 0.4.0 | 30 ms | 0-1000 | Moved only when the load ended, after 34 s |
+| Before the fix | None | 0-1000 | Moved only as the load ended, after 31 s. Another run, with 2 ms, took 2.7 s |
+| Before the fix | 5 ms | One without writes | Not moved in about 40 s |
 
-**Cause.** `followEffects` sends one step to the target, with at most 16 KiB of effects from at most 2,048 feed records of any slot, and waits for its commit. It releases the slots only once one step holds all missing effects. A source that writes more during each commit stays ahead, and nothing throttles its writes. Each step counts as progress, so the stall timeout does not end the move.
+**Cause.** `followEffects` sent one step to the target, with at most 16 KiB of effects from at most 2,048 feed records of any slot, and waited for its commit. It released the slots only once one step held all missing effects. A source that wrote more during each commit stayed ahead, and nothing throttled its writes. Each step counted as progress, so the stall timeout did not end the move.
 
-**Open.** No fix has been tried. One would send larger or concurrent steps while the target falls behind, and throttle the source's writes if that does not suffice.
+**Fix.** No log entry changes its meaning, so it needs no feature version.
 
-**Test.** `TestKnownIssueMoveFailsIfWritesExceedOneStepInEachCommit` shows the limit of 16 KiB, but not that of the records.
+- The mover doubles the number of reads in a step, up to 64, whenever the backlog has not shrunk. A move that catches up anyway keeps its small steps.
+- Once a step has reached the end of the feed, or the largest step falls behind, it proposes the release.
+- A leader whose release is refused for too many later writes closes its window of admission until the export ends, for at most twice its target latency. It then stays open for as long. A leader of 0.4.0 only refuses.
+
+The same load on 4 CPUs, one run each. No request failed, and the longest gap between replies was 0.27 s.
+
+| Delay of each link | Slots | Before | After |
+|---|---|---|---|
+| 30 ms | 0-1000, without writes | Not moved in 60 s | 2.3 s |
+| 5 ms | One without writes | 35 s | 0.9 s |
+| None | 0-1000, without writes | 43 s | 0.6 s |
+| 30 ms | 0-6000, with writes | See above | 35 s. The purge took over 25 s more |
+| None | 0-6000, with writes | Not run | 6.4 s |
+
+**Cost.** Outside a move, admission compares the backlog with a field instead of a constant. Under a bulk load, the target applies entries of up to 1 MiB, which delays its reads; that was not measured. Small senders share their reserve with the bulk sender, and wait once it is used up.
+
+**Open.** The copy still sends 16 KiB in each commit, and the move starts again if the feed wraps before its end. Under a lag of some 100 ms, the throttling ends before the next release arrives. A longer one would make writes time out. Both were shown only with the mover on bare states.
+
+**Tests.** `TestMoveEndsUnderBulkLoad`, `TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling`, `TestRefusedReleaseThrottlesBulkSendersForALimitedTime` and `TestThrottlingEndsWithTheExport`. Expected failures: `TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed` and `TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling`.

@@ -116,7 +116,8 @@ func (e *SlotExport) completeStep() {
 }
 
 // ReadMoveEffects returns the StepEffects from position, with IsLast if it reaches the end of the feed. Its Data exceeds maxSize
-// only if it is one effect. The errors are ErrNotExporting, ErrFeedTrimmed and ErrFeedAhead. The caller must call CheckIntegrity.
+// only if it is one effect, and its Number counts the records from NextPosition on.
+// The errors are ErrNotExporting, ErrFeedTrimmed and ErrFeedAhead. The caller must call CheckIntegrity.
 func (s *State) ReadMoveEffects(id MoveID, position EffectPosition, maxSize int) (MoveStep, error) {
 	ring := &s.feed.ring
 	switch {
@@ -133,9 +134,13 @@ func (s *State) ReadMoveEffects(id MoveID, position EffectPosition, maxSize int)
 		ring.isCorrupt = ring.isCorrupt || record.DecodeRecord(FeedID{}, encoded) != nil
 		return !ring.isCorrupt && step.addEffects(&record, s.slots.Move.Slots, min(maxSize, MaxValueSize)) && number-position.RecordCount < maxReadRecordCount
 	})
-	step.IsLast = step.NextPosition.RecordCount == ring.end.recordCount
+	step.Number = ring.end.recordCount - step.NextPosition.RecordCount
+	step.IsLast = step.Number == 0
 	return step, nil
 }
+
+// FitsRemainder reports whether a StepRelease can store m, a result of ReadMoveEffects.
+func (m *MoveStep) FitsRemainder() bool { return m.IsLast && len(m.Data) <= MaxRemainderSize }
 
 // addEffects adds the effects on slots from NextPosition, which lies in record, and reports whether all of them fitted.
 func (m *MoveStep) addEffects(record *FeedRecord, slots slot.Set, maxSize int) (isComplete bool) {
@@ -166,7 +171,7 @@ func (s *State) releaseSlots(position EffectPosition) (isApplied bool) {
 		s.executeExpireKeys(&Command{Keys: s.listExpiredKeys(move.Slots)})
 	}
 	remainder, err := s.ReadMoveEffects(move.ID, position, MaxRemainderSize)
-	if err != nil || !remainder.IsLast || len(remainder.Data) > MaxRemainderSize {
+	if err != nil || !remainder.FitsRemainder() {
 		return false
 	}
 	move.Phase, move.Position, move.Remainder, move.ReleaseTime = PhaseReleased, position, remainder.Data, s.GetTime()

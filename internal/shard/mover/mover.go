@@ -50,7 +50,7 @@ type Options struct {
 	StallTimeout time.Duration
 	// IsCongested reports whether the latency of the clients of either shard exceeds its target.
 	IsCongested func() bool
-	// StepSize is the size of the records or effects in one step. It has a default.
+	// StepSize is the size of the records in one step, and of the effects in one read of the feed. It has a default.
 	StepSize int
 }
 
@@ -80,6 +80,7 @@ type Mover struct {
 	options Options
 	pacer   pacer
 	copier  copier
+	effects effectFollower
 	// progress holds the maximum of each field that any status has shown. It last changed at progressTime, unless !hasStarted.
 	progress     progress
 	progressTime clock.Instant
@@ -93,7 +94,7 @@ func New(options Options) (*Mover, error) {
 		return nil, err
 	}
 	options.StepSize = cmp.Or(options.StepSize, defaultStepSize)
-	return &Mover{options: options}, nil
+	return &Mover{options: options, effects: effectFollower{maxReadCount: 1}}, nil
 }
 
 // Cancel makes AdvanceMove end the move, unless the source releases the slots first.
@@ -183,21 +184,6 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 		return m.followEffects()
 	}
 	return m.copyChunk(source, target)
-}
-
-// followEffects releases the slots once one step holds all effects that the target lacks, and a release can store them. The source's
-// writes set the pace, because a slower one would never end.
-func (m *Mover) followEffects() (delay time.Duration, err error) {
-	step, err := m.options.Source.ReadEffects(m.options.ID, m.progress.position, m.options.StepSize)
-	switch {
-	case err != nil:
-		return retryDelay, fmt.Errorf("read the source's feed: %w", err)
-	case step.IsLast && defect.Move == defect.ActivateBeforeRelease:
-		step.Kind = kv.StepActivate
-	case step.IsLast && len(step.Data) <= kv.MaxRemainderSize:
-		return m.proposeToSource(kv.MoveStep{Kind: kv.StepRelease, Position: step.Position})
-	}
-	return m.proposeToTarget(step)
 }
 
 // The following methods return a delay of 0 only if the step was applied.

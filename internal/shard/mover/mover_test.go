@@ -24,12 +24,14 @@ type localShard struct {
 	index    raft.Index
 	snapshot *kv.Snapshot
 	isFull   bool
+	// feedCapacity applies from the next entry on.
+	feedCapacity int64
 	// afterSnapshot, unless nil, is applied once a snapshot has begun.
 	afterSnapshot *kv.Command
 }
 
 func newLocalShard(t *testing.T) *localShard {
-	s := &localShard{state: kv.NewSeededState(1)}
+	s := &localShard{state: kv.NewSeededState(1), feedCapacity: kv.MinFeedCapacity}
 	t.Cleanup(s.state.Close)
 	return s
 }
@@ -52,7 +54,7 @@ func (s *localShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	s.index++
 	s.state.TrackChanges(raft.Position{Term: 1, Index: s.index}, raft.FeatureVersionMoves)
 	var result kv.Result
-	err = s.state.ApplyBatch(wire.AppendBytes(s.state.AppendStamp(nil, kv.Stamp{FeedCapacity: kv.MinFeedCapacity}), step.AppendCommand(nil)), &result, nil)
+	err = s.state.ApplyBatch(wire.AppendBytes(s.state.AppendStamp(nil, kv.Stamp{FeedCapacity: s.feedCapacity}), step.AppendCommand(nil)), &result, nil)
 	return result.Kind == kv.ResultOK, err
 }
 

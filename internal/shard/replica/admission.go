@@ -44,6 +44,8 @@ const (
 
 // admissionControl holds the measurements from which the window is computed.
 type admissionControl struct {
+	// baseWindowSize is minWindowSize, or 0 while the window is closed for a release of slots.
+	baseWindowSize int
 	// withinTarget and withinMax measure the commits within the target latency and the maximum latency.
 	withinTarget, withinMax commitMeter
 	// steadySize is the last size of withinMax outside an overload. A load that needed no throttling is not
@@ -86,7 +88,8 @@ func (r *Replica) isWindowOpen(now clock.Instant) bool {
 		return false
 	}
 	backlogSize := r.core.GetBacklogSize() + len(r.writes.open) + r.writes.copyWeight + r.writes.openCopyWeight
-	return backlogSize < minWindowSize || backlogSize < r.computeWindowSize(now)
+	baseSize := r.writes.admission.baseWindowSize
+	return backlogSize < baseSize || baseSize > 0 && backlogSize < r.computeWindowSize(now)
 }
 
 func (r *Replica) computeWindowSize(now clock.Instant) int {

@@ -184,6 +184,7 @@ func New(options Options) *Replica {
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
 	r.state, r.onWritten = r.newState(), r.completeWrite
+	r.writes.admission.baseWindowSize = minWindowSize
 	r.core = raft.New(raft.Config{
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
 		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
@@ -263,7 +264,7 @@ func (r *Replica) Process() time.Duration {
 		r.core.ReportDiskProgress(now)
 	}
 	r.proposeFeedStart(now)
-	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
+	deadline := min(r.endReleaseThrottle(now.Raw), r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	r.updatePermit()
 	deadline = min(deadline, r.core.AdvanceTimers(now))

@@ -15,6 +15,8 @@ const (
 	purgeStepSize = 8 << 10
 	// purgeRetryDelay follows the refusal of a step.
 	purgeRetryDelay = 50 * time.Millisecond
+	// throttleLatencyFactor gives, from the target latency, the time in which a mover can commit a few steps and another release.
+	throttleLatencyFactor = 2
 )
 
 // ErrImportTooLarge is the refusal of a step of an import for lack of memory. It was not executed.
@@ -27,6 +29,9 @@ type slotProposer struct {
 	releaseIndex raft.Index
 	// changeCount is Route.SlotChangeCount.
 	changeCount uint64
+	// The window is closed for a release of throttledID until throttleEndTime at most, and not again before nextThrottleTime.
+	throttledID                       kv.MoveID
+	throttleEndTime, nextThrottleTime clock.Instant
 
 	purgeStep       kv.MoveStep
 	purgeTime       clock.Instant
@@ -75,12 +80,46 @@ func (r *Replica) ProposeMoveStep(step kv.MoveStep, maxDataSize int64, done func
 		if isHandover {
 			r.slots.changeCount++
 		}
+		if err == nil && result.Kind != kv.ResultOK && step.Kind == kv.StepRelease {
+			r.beginReleaseThrottle(&step)
+		}
 		done(err == nil && result.Kind == kv.ResultOK, err)
 	})
 	if !isHandover {
 		return r.ProposeCommand(step.AppendCommand(nil), waiter)
 	}
 	return r.proposeHandover(step.AppendCommand(nil), waiter)
+}
+
+// beginReleaseThrottle closes the window if the refused release follows more writes than it can store. A bulk load would
+// otherwise defeat every release. Small senders keep their reserve, and the window is open for at least half of the time.
+func (r *Replica) beginReleaseThrottle(release *kv.MoveStep) {
+	p := &r.slots
+	if release.ID == p.throttledID && r.now < p.nextThrottleTime {
+		return
+	}
+	remainder, err := r.state.ReadMoveEffects(release.ID, release.Position, kv.MaxRemainderSize)
+	if err != nil || remainder.FitsRemainder() {
+		return
+	}
+	duration := min(throttleLatencyFactor*r.getTargetLatency(), r.getMaxLatency())
+	p.throttledID, p.throttleEndTime, p.nextThrottleTime = release.ID, r.now.Add(duration), r.now.Add(2*duration)
+	r.writes.admission.baseWindowSize = 0
+}
+
+// endReleaseThrottle opens the window once the export has ended or throttleEndTime has passed, and otherwise returns that time.
+func (r *Replica) endReleaseThrottle(now clock.Instant) clock.Instant {
+	p, admission := &r.slots, &r.writes.admission
+	if admission.baseWindowSize > 0 {
+		return clock.Never
+	}
+	// A backward step of the clock must not prolong the throttling.
+	p.throttleEndTime = min(p.throttleEndTime, now.Add(r.getMaxLatency()))
+	if status := r.state.GetSlotStatus(); now < p.throttleEndTime && status.GetPhase(p.throttledID) == kv.PhaseExporting {
+		return p.throttleEndTime
+	}
+	admission.baseWindowSize = minWindowSize
+	return clock.Never
 }
 
 // proposeHandover bypasses admission and batching, because requests wait for its commit.

@@ -42,3 +42,60 @@ func TestImportNeedsAndReservesMemory(t *testing.T) {
 	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepDiscard, ID: 2}))
 	require.Zero(t, n.state.GetDataSize())
 }
+
+// startExportingLeader returns a source whose feed has more effects from position 0 on than a release can store.
+func startExportingLeader(t *testing.T) *testNode {
+	n := startFeedLeader(t)
+	n.options.FeedCapacity = 8 * kv.MaxRemainderSize
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepAdopt, ID: 1, Slots: slot.NewFullSet()}))
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepBegin, ID: 2, Slots: slot.Set{{Last: slot.Count / 2}}}))
+	command := kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("b")}, Values: [][]byte{make([]byte, kv.MaxRemainderSize+1)}}
+	require.NoError(t, n.ProposeCommand(kv.AppendCommand(nil, &command), n))
+	n.runFor(time.Second)
+	return n
+}
+
+func (n *testNode) proposeRefusedRelease(id kv.MoveID) {
+	isDone := false
+	require.NoError(n.t, n.ProposeMoveStep(kv.MoveStep{Kind: kv.StepRelease, ID: id}, testMaxDataSize, func(isApplied bool, err error) {
+		require.NoError(n.t, err)
+		require.False(n.t, isApplied)
+		isDone = true
+	}))
+	n.runUntil(time.Second, func() bool { return isDone })
+}
+
+func (n *testNode) proposeWriteAfter(precedingSize int) error {
+	return n.ProposePipelinedCommand(kv.AppendCommand(nil, &kv.Command{Op: kv.OpDel, Keys: [][]byte{[]byte("a")}}), precedingSize, n)
+}
+
+func TestRefusedReleaseThrottlesBulkSendersForALimitedTime(t *testing.T) {
+	n := startExportingLeader(t)
+	n.proposeRefusedRelease(3)
+	require.NoError(t, n.proposeWriteAfter(smallSenderSize), "the release belongs to no export")
+
+	n.proposeRefusedRelease(2)
+	require.ErrorIs(t, n.proposeWriteAfter(smallSenderSize), ErrThrottled)
+	require.NoError(t, n.proposeWriteAfter(0), "a small sender")
+	duration := n.runUntil(time.Minute, func() bool { return n.proposeWriteAfter(smallSenderSize) == nil })
+	require.Equal(t, throttleLatencyFactor*n.getTargetLatency(), duration)
+
+	n.proposeRefusedRelease(2)
+	require.NoError(t, n.proposeWriteAfter(smallSenderSize), "directly after a throttling")
+	n.runFor(duration)
+	n.proposeRefusedRelease(2)
+	require.ErrorIs(t, n.proposeWriteAfter(smallSenderSize), ErrThrottled)
+}
+
+func TestThrottlingEndsWithTheExport(t *testing.T) {
+	for _, kind := range []kv.StepKind{kv.StepRelease, kv.StepCancel} {
+		n := startExportingLeader(t)
+		n.proposeRefusedRelease(2)
+		require.ErrorIs(t, n.proposeWriteAfter(smallSenderSize), ErrThrottled)
+		end, err := n.state.ReadMoveEffects(2, kv.EffectPosition{}, kv.MaxValueSize)
+		require.NoError(t, err)
+		require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kind, ID: 2, Position: end.NextPosition}))
+		require.Less(t, n.time, n.slots.throttleEndTime)
+		require.NoError(t, n.proposeWriteAfter(smallSenderSize))
+	}
+}
