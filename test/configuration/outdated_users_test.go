@@ -31,7 +31,7 @@ func (c *cluster) waitForFirstReply(address, user string) (reply string) {
 }
 
 func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testing.T) {
-	for _, evidence := range []string{"mark-restored", "--recover", "identity directory"} {
+	for _, evidence := range []string{"mark-restored", "--recover", "identity directory", "missing identity file"} {
 		t.Run(evidence, func(t *testing.T) {
 			c, seeds := startClusterWithUsers(t, "removed")
 			addresses, groupNodes := []string{seeds[0], c.getGatewayAddress("m3")}, c.getClient().GetDocument().Group.Nodes
@@ -50,6 +50,8 @@ func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testin
 				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory)
 			case "--recover":
 				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory, "--recover=first")
+			case "missing identity file":
+				arguments = append(arguments, "--identity-dir="+c.getPath("new-identity"))
 			}
 			for range 2 { // The second start finds no marker and no flag.
 				c.killMachines("m3")
@@ -79,6 +81,19 @@ func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testin
 			c.waitForReply("OK", addresses[1], "admin", "SET", "card", "1")
 		})
 	}
+}
+
+func TestMachinesThatHaveAllLostTheirIdentityFilesAdmitTheirUsers(t *testing.T) {
+	c, seeds := startClusterWithUsers(t, "payments")
+	gatewayAddress := c.getGatewayAddress("m1")
+	c.requireSuccess("user", "add", "later", "read-only")
+	c.killMachines(firstMachines...)
+	for _, name := range firstMachines {
+		c.supervisors[name] = testcluster.StartCommand(t, "machine", "--config", c.getPath("first/cluster.toml"), "--name", name, "--data-dir", c.getPath(name),
+			"--identity-dir="+c.getPath("new-identity"))
+	}
+	c.waitForReply("OK", gatewayAddress, "payments", "SET", "card", "1")
+	c.waitForReply("PONG", seeds[0], "later", "PING")
 }
 
 func TestGatewayOfAMachineThatMayHaveLostItsNodesNeedsAMajority(t *testing.T) {

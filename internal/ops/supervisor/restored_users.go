@@ -32,6 +32,10 @@ func (s *supervisor) recordUsersRevision(document *configuration.Document) {
 func (s *supervisor) mayBeRestored() bool {
 	knownRevision := s.Directory.GetDocumentCache().LoadMinimumUsersRevision()
 	if path, found := s.findIdentityFile(); found {
+		// A machine with data but without its identity file, as on a new host, has no record that could reveal a rollback.
+		if _, err := os.Stat(string(path)); err != nil && s.document.Load() != nil && s.Directory.hasNodeFiles() {
+			return true
+		}
 		knownRevision = max(knownRevision, path.LoadUsersRevision())
 	}
 	return knownRevision > s.document.Load().GetUsersRevision() || s.RecoveryID != "" || slices.ContainsFunc(s.nodes, s.hasRestoreMarker)
