@@ -30,6 +30,15 @@ The same load on 4 CPUs, one run each. No request failed, and the longest gap be
 
 **Cost.** Outside a move, admission compares the backlog with a field instead of a constant. Under a bulk load, the target applies entries of up to 1 MiB, which delays its reads; that was not measured. Small senders share their reserve with the bulk sender, and wait once it is used up.
 
-**Open.** The copy still sends 16 KiB in each commit, and the move starts again if the feed wraps before its end. Under a lag of some 100 ms, the throttling ends before the next release arrives. A longer one would make writes time out. Both were shown only with the mover on bare states.
+The throttled sender waits longer. One Go client sent debits at a fixed rate for 16 s, during two moves of 100 slots. Without the fix, at least one move ended only after the load; with it, each took at most 7.1 s. No request failed. One run each:
+
+| Delay of each link | Debits a second | Longest debit, s, before and after | Longest write of a second, sequential client, s |
+|---|---|---|---|
+| None | 80,000 | 0.04, 0.09 | 0.03, 0.07 |
+| 30 ms | 40,000 | 0.23, 0.85 | 0.19, 0.15 |
+| 60 ms | 30,000 | 1.2, 2.4 | 0.39, 0.29 |
+| 100 ms | 15,000 | 1.3, 3.7 | 0.44, 0.53 |
+
+**Open.** The copy still sends 16 KiB in each commit, and the move starts again if the feed wraps before its end. Under a lag of well over 100 ms, the throttling can end before the next release arrives. A longer one would make writes time out. Both were shown only with the mover on bare states.
 
 **Tests.** `TestMoveEndsUnderBulkLoad`, `TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling`, `TestRefusedReleaseThrottlesBulkSendersForALimitedTime` and `TestThrottlingEndsWithTheExport`. Expected failures: `TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed` and `TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling`.
