@@ -8,7 +8,7 @@ While m2 was down, each shard got 135 MB of writes and m4 replaced m3. m2 reboot
 **Fix.** A leader suffices once its appends have arrived for two election timeouts and the request timeout, with no gap of one election timeout. Unless its takeover is still copying data, a leader without a majority has stepped down by then.
 
 A first fix counted that time from the node's start. The next checker showed on real processes that this brought the previous bug back: with the leader's messages delayed by 5 s,
-one late append made three of five voters recover, and the shard stayed down with all five running. A leader that is suspended repeatedly, each time for less than an election timeout, could still stretch its appends over the limit (by reading).
+one late append made three of five voters recover, and the shard stayed down with all five running. [A growing delay](growing-delay-starts-recovery.md) needed a further condition.
 
 **Tests.** `TestUnprovedLogEndRecoversOnceItsLeaderOutlastsTheQuorumTimeout`, and the simulator's `TestLateAppendsStartNoRecoveryOfAnUnprovedMajority`. Its scenarios with unwritable identity directories change no members.
 

@@ -24,6 +24,14 @@ func TestLateAppendsStartNoRecoveryOfAnUnprovedMajority(t *testing.T) {
 	for name, delayAppends := range map[string]func(leader *node, delay time.Duration){
 		"suspended leader": (*node).suspendFor,
 		"delayed links":    func(leader *node, delay time.Duration) { leader.slowDownFor(slowdown{linkDelay: delay}, delay) },
+		"growing delay": func(leader *node, _ time.Duration) {
+			c, maxDelay := leader.cluster, leader.cluster.scaleTimeout(4)+leader.cluster.settings.RequestTimeout
+			for delay := time.Duration(0); delay < maxDelay; delay += c.scaleTimeout(0.5) {
+				leader.slowDownFor(slowdown{linkDelay: delay}, maxDelay)
+				c.runFor(c.scaleTimeout(0.04))
+			}
+			c.runFor(maxDelay)
+		},
 	} {
 		scenario := func(c *cluster) {
 			leader := c.findLeader()

@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 // restartHost is what a restartGuard needs of the Core.
 type restartHost interface {
@@ -48,6 +52,8 @@ type restartCheck struct {
 	// The leader of appendTerm has sent appends from firstAppendTime to lastAppendTime, with no gap of an election timeout.
 	appendTerm                      Term
 	firstAppendTime, lastAppendTime clock.Instant
+	// leaderProbeTime is the send time of the newest probe that a leader has answered before it released its term.
+	leaderProbeTime clock.Instant
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
 	// receivedCopies holds, for each peer, the last answer with entries.
@@ -145,7 +151,11 @@ func (g *restartGuard) probeMissingVoters() {
 		return
 	}
 	check.lateProbeTime = g.now.Raw.Add(g.config.Timing.HeartbeatInterval)
-	for _, peer := range g.listProbedPeers() {
+	peers := g.listProbedPeers()
+	if leader := g.host.GetLeader(); leader != None && !slices.Contains(peers, leader) && g.lacksRecoveryQuorum() {
+		peers = append(peers, leader)
+	}
+	for _, peer := range peers {
 		if !check.intact.containsNode(peer) || g.lacksRecoveryQuorum() {
 			g.host.sendMessage(Message{Type: MessageProbe, To: peer, Probe: g.newProbe(peer)})
 		}
@@ -227,6 +237,9 @@ func (g *restartGuard) recordRestartAnswer(message *Message) {
 	if !g.host.IsLeader() && message.Term > g.state.Term && message.Term.GetEpoch() == g.state.Term.GetEpoch() {
 		// observeTerm ignores a sender outside the stored membership, whose entries cannot be copied without its term.
 		g.host.adoptTerm(message.Term)
+	}
+	if message.From == g.host.GetLeader() && message.Term == check.appendTerm {
+		check.leaderProbeTime = max(check.leaderProbeTime, response.SendTime)
 	}
 	g.recordCommit(response.Committed)
 	hasRecovered := check.answered.containsNode(message.From) && !check.intact.containsNode(message.From) && !response.IsRecovering

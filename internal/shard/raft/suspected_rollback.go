@@ -70,7 +70,10 @@ func (g *restartGuard) lacksRecoveryQuorum() bool {
 	}
 	// A leader whose appends have outlasted its quorum deadline and one gap has a majority without this node. The log may
 	// lack those voters, and gets no entries while this node acknowledges nothing.
-	if g.check.lastAppendTime.Sub(g.check.firstAppendTime) >= 2*g.config.Timing.ElectionTimeout+g.config.RequestTimeout {
+	// A growing delay can spread the appends, so the leader must also have answered a probe that was sent after that deadline.
+	check, timeout := g.check, g.config.Timing.ElectionTimeout
+	deadline := check.firstAppendTime.Add(timeout + g.config.RequestTimeout)
+	if check.lastAppendTime >= deadline.Add(timeout) && check.leaderProbeTime >= deadline {
 		return false
 	}
 	membership, count := g.log.getMembership(), 0

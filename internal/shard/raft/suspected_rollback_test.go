@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,19 +42,39 @@ func TestUnprovedLogEndNeedsAnAnswerFromEveryVoter(t *testing.T) {
 	require.False(t, core.state.IsRollbackSuspected)
 }
 
-// The log of node 1 lacks the replacement of node 3, so the voters that it knows can never be a majority.
-func TestUnprovedLogEndRecoversOnceItsLeaderOutlastsTheQuorumTimeout(t *testing.T) {
+// runUnprovedFollower delivers six appends of leader, at intervals of half an election timeout. The leader answers
+// the probes behind the first answeredRoundCount of them. It returns whether node 1 was recovering after each.
+func runUnprovedFollower(leader NodeID, answeredRoundCount Round) (isRecovering []bool) {
 	state, timing := HardState{Term: 1}, NewDefaultTiming()
 	core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: timing, RequestTimeout: timing.ElectionTimeout / 2}, state, clock.Reading{})
 	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
 	core.DistrustLogEnd()
 	for round := range Round(6) {
-		require.False(t, core.state.IsRecovering, "before round %d", round)
 		instant := clock.Instant(0).Add(time.Duration(round) * timing.ElectionTimeout / 2)
 		now := clock.Reading{Raw: instant, Boot: instant}
 		request := &Append{Round: round + 1, MaxPromise: timing.ElectionTimeout, Previous: Position{Index: 100, Term: 1}, Commit: 100}
-		core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: 1, Append: request})
+		core.HandleMessage(now, &Message{Type: MessageAppend, From: leader, To: 1, Term: 1, Append: request})
+		sentCount := len(core.outbox.messages)
 		core.AdvanceTimers(now)
+		for _, sent := range slices.Clone(core.outbox.messages[sentCount:]) {
+			if sent.Type == MessageProbe && sent.To == leader && round < answeredRoundCount {
+				response := &ProbeResponse{Nonce: sent.Probe.Nonce, SendTime: sent.Probe.SendTime, Last: request.Previous, CannotVote: true}
+				core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: leader, To: 1, Term: 1, ProbeResponse: response})
+			}
+		}
+		isRecovering = append(isRecovering, core.state.IsRecovering)
 	}
-	require.True(t, core.state.IsRecovering)
+	return isRecovering
+}
+
+// The log of node 1 lacks the replacement of node 3 by node 4, so the voters that it knows can never be a majority.
+func TestUnprovedLogEndRecoversOnceItsLeaderOutlastsTheQuorumTimeout(t *testing.T) {
+	for _, leader := range []NodeID{2, 4} {
+		require.Equal(t, []bool{false, false, false, false, false, true}, runUnprovedFollower(leader, 6), "leader %d", leader)
+	}
+}
+
+// A growing delay spreads the appends of a leader that has since stepped down over any time.
+func TestUnprovedLogEndStartsNoRecoveryWithoutALateAnswerOfItsLeader(t *testing.T) {
+	require.NotContains(t, runUnprovedFollower(2, 3), true)
 }
