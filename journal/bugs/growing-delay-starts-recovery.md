@@ -9,6 +9,6 @@ Of five voters, one was down and three rebooted with read-only identity director
 
 **Tests.** `TestUnprovedLogEndStartsNoRecoveryWithoutALateAnswerOfItsLeader`, and the growing delay of the simulator's `TestLateAppendsStartNoRecoveryOfAnUnprovedMajority`.
 
-**Cost.** By the code, a leader of 0.3.0 does not return a probe's send time. A node whose known voters cannot be a majority therefore waits for a leader of a later release.
+**Cost.** While it waits, the node sends one probe in each heartbeat interval to a leader that its log lacks.
 
 **Limits.** By the code, a leader without a majority can outlast this wait during the copy of a takeover that follows several failed ones. That was not shown on processes.
