@@ -106,7 +106,7 @@ func (b *backend) splitScan(cursor uint64, arguments [][]byte) ([]part, mergeFun
 	arguments[1] = strconv.AppendUint(nil, nodeCursor, 10)
 	return []part{{slot.Count + shard.Number, arguments}}, func(replies []resp.Reply) []byte {
 		page, slots := routing.SplitSlotReport(replies[0], shard.Slots)
-		mayHaveMoved := page.Count != replies[0].Count
+		mayHaveMoved := routing.HasSlotTable(replies[0])
 		if _, index := codec.swapPrefix(cursor, 0); index >= uint64(codec.shardCount) && !mayHaveMoved {
 			return resp.AppendError(nil, "ERR "+errInvalidCursor.Error())
 		}

@@ -76,7 +76,8 @@ type NodeServer struct {
 	getBatch   getBatch
 	traffic    trafficMeter
 
-	scriptRunners scriptRunners
+	scriptRunners  scriptRunners
+	reportingReads map[string]*session.Command
 	// linkToken is 0 without Options.SharedReads.
 	linkToken readlink.ProcessToken
 }
@@ -94,6 +95,7 @@ func New(options Options) *NodeServer {
 	if options.SharedReads != nil {
 		s.linkToken = readlink.ProcessToken(max(rand.Int64(), 1))
 	}
+	s.reportingReads = s.newReportingReads()
 	s.SetSlotMap(options.Cluster.BuildSlotMap())
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,

@@ -40,3 +40,14 @@ func TestStoredKeyOfALostSlotIsRedirected(t *testing.T) {
 		}
 	}
 }
+
+// After a restore, the shards have no slot table, and a running client has the slot map of the former cluster.
+func TestShardWithoutSlotTableReportsItsInitialSlots(t *testing.T) {
+	h := startCommittingHarness(t)
+	client := h.connectClient()
+	client.runScript("SET b 1 => +OK\nDBSIZE => :1\nCLIENT SLOTREPORT => +OK")
+	for shardCount, slots := range map[int]string{1: "0-16383", 2: "0-8191", 4: "0-4095"} {
+		h.callOnLoop(func() { h.server.SetSlotMap(slot.NewEvenMap(shardCount)) })
+		client.runScript("DBSIZE => *[initial-slots " + slots + " :1]\nSCAN 0 => *[initial-slots " + slots + " *[0 *[b]]]")
+	}
+}

@@ -9,20 +9,24 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
-// reportingReads replaces the reads of a whole shard after CLIENT SLOTREPORT, by name.
-var reportingReads = map[string]*session.Command{
-	"scan":   {AppendRead: addSlotReport(readReportedScan), IsKeyless: true, Cost: scanCost},
-	"dbsize": {AppendRead: addSlotReport(readKeyCount), IsKeyless: true},
+// newReportingReads returns what replaces the reads of a whole shard after CLIENT SLOTREPORT, by name.
+func (s *NodeServer) newReportingReads() map[string]*session.Command {
+	return map[string]*session.Command{
+		"scan":   {AppendRead: s.addSlotReport(readReportedScan), IsKeyless: true, Cost: scanCost},
+		"dbsize": {AppendRead: s.addSlotReport(readKeyCount), IsKeyless: true},
+	}
 }
 
-// addSlotReport makes a shard that has a slot table state the slots that the reply covers, for routing.SplitSlotReport.
-func addSlotReport(read readFunc) readFunc {
+// addSlotReport states the slots that the reply covers, for routing.SplitSlotReport. A shard without a slot table
+// also states them, because the client's slot map may precede a restore into another number of shards.
+func (s *NodeServer) addSlotReport(read readFunc) readFunc {
 	return func(output []byte, state *kv.State, r *session.Request) []byte {
-		if !state.HasSlotTable() {
-			return read(output, state, r)
+		label, slots, start := routing.InitialSlotsLabel, s.slots, len(output)
+		if state.HasSlotTable() {
+			status := state.GetSlotStatus()
+			label, slots = routing.SlotTableLabel, status.ListSlots(kv.SlotServed)
 		}
-		status, start := state.GetSlotStatus(), len(output)
-		output = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(output, 3), "slots"), status.ListSlots(kv.SlotServed).String())
+		output = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(output, 3), label), slots.String())
 		replyStart := len(output)
 		if output = read(output, state, r); output[replyStart] == byte(resp.KindError) {
 			return append(output[:start], output[replyStart:]...)
@@ -49,9 +53,9 @@ var outdatedClientRead = session.Command{IsKeyless: true, AppendRead: func(outpu
 
 func (n *nodeSession) selectRead(command *command) *session.Command {
 	switch {
-	case !command.execution.IsKeyless || reportingReads[command.name] == nil:
+	case !command.execution.IsKeyless || n.server.reportingReads[command.name] == nil:
 	case n.reportsSlots:
-		return reportingReads[command.name]
+		return n.server.reportingReads[command.name]
 	case n.verifiesIdentity && n.server.replica.GetState().HasSlotTable():
 		return &outdatedClientRead
 	}

@@ -106,11 +106,26 @@ func (c *Connection[P]) requestSlotReports() {
 	}
 }
 
+// A slot report begins with SlotTableLabel if its shard has a slot table, and otherwise with InitialSlotsLabel.
+const (
+	SlotTableLabel    = "slots"
+	InitialSlotsLabel = "initial-slots"
+)
+
+// HasSlotTable reports whether a reply to SCAN or DBSIZE is from a shard whose slots may have moved.
+func HasSlotTable(reply resp.Reply) bool {
+	return isSlotReport(reply) && string(reply.PopElement().Bytes) == SlotTableLabel
+}
+
+func isSlotReport(reply resp.Reply) bool {
+	const reportLength = 3
+	return reply.Kind == resp.KindArray && reply.Count == reportLength
+}
+
 // SplitSlotReport takes the reply to SCAN or DBSIZE, and returns its standard form and the slots that it covers.
 // Those are assumedSlots if the node has stated none.
 func SplitSlotReport(reply resp.Reply, assumedSlots slot.Set) (result resp.Reply, slots slot.Set) {
-	const reportLength = 3
-	if reply.Kind != resp.KindArray || reply.Count != reportLength {
+	if !isSlotReport(reply) {
 		return reply, assumedSlots
 	}
 	_, text := reply.PopElement(), reply.PopElement()
