@@ -23,7 +23,8 @@ import (
 const (
 	// FeedBeginning precedes the first record. It fails with ErrFeedTrimmed once that is no longer retained.
 	FeedBeginning = "0-1"
-	// FeedOldest precedes the oldest retained record.
+	// FeedOldest precedes the oldest retained record. FollowFeed skips a shard's records up to a slots-out whose slots-in is
+	// no longer retained. It waits for all shards, and first yields an empty batch with the position of each such cursor.
 	FeedOldest = "0"
 	// FeedEnd follows the newest record.
 	FeedEnd = "$"
@@ -79,15 +80,15 @@ func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheck
 	}
 	checkpoint := FeedCheckpoint{}
 	for number := range feeds.countShards() {
-		if checkpoint[number] = start; start != FeedEnd {
-			continue
-		}
-		err := (&feedReader{client: c, shardNumber: number, format: "RAW"}).sendBatches(ctx, start, func(batch FeedBatch) bool {
-			checkpoint[number] = batch.Cursor
-			return false
-		})
+		checkpoint[number] = start
+	}
+	if start == FeedEnd {
+		starts, err := resolveFeedStarts(ctx, c.readFeedBatch, checkpoint, len(checkpoint))
 		if err != nil {
 			return nil, err
+		}
+		for _, end := range starts {
+			checkpoint[end.shard] = end.cursor
 		}
 	}
 	return checkpoint, nil
@@ -177,10 +178,19 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 				return false
 			}
 		}
+		resolveStarts := sync.OnceValues(func() (feedStarts, error) { return c.resolveOldestCursors(ctx, checkpoint, sendBatch) })
 		followShard := func(number int) {
 			reader := feedReader{client: c, shardNumber: number, format: "JSON"}
 			readers.Go(func() {
-				cancel(reader.sendBatches(ctx, cmp.Or(checkpoint[number], FeedBeginning), func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendBatch) }))
+				starts, err := resolveStarts()
+				cursor := cmp.Or(checkpoint[number], FeedBeginning)
+				if number < len(starts) {
+					cursor, reader.firstPage = starts[number].cursor, starts[number].page
+				}
+				if err == nil {
+					err = reader.sendBatches(ctx, cursor, func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendBatch) })
+				}
+				cancel(err)
 			})
 		}
 		readers.Go(func() { cancel(c.discoverFeeds(ctx, checkpoint.CountShards(), order, followShard)) })
@@ -226,6 +236,8 @@ type feedReader struct {
 	client      *Client
 	shardNumber int
 	format      string
+	// firstPage, unless nil, replaces the next read.
+	firstPage *FeedBatch
 }
 
 // sendBatches polls the feed until send returns false, or until an error that no retry resolves.
@@ -281,6 +293,10 @@ func (r *feedReader) readPage(ctx context.Context, cursor string) (Reply, error)
 }
 
 func (r *feedReader) readBatch(ctx context.Context, cursor string) (FeedBatch, error) {
+	if page := r.firstPage; page != nil {
+		r.firstPage = nil
+		return *page, nil
+	}
 	startTime := time.Now()
 	reply, err := r.readPage(ctx, cursor)
 	if err != nil {

@@ -45,12 +45,16 @@ func (o *feedOrder) isReleased(target int, moveID int64, isReset bool, receiveTi
 	return areAllPast
 }
 
+// isSlotEvent matches no key or value, because quotes inside strings are escaped.
+func isSlotEvent(entry FeedEntry) bool {
+	return bytes.Contains(entry.Data, []byte(`"command":"slots-`))
+}
+
 // sendInOrder passes batch to send, in several parts if it has a slots-in or slots-reset. It reports whether all were delivered.
 func (o *feedOrder) sendInOrder(ctx context.Context, batch FeedBatch, send func(FeedBatch) bool) bool {
 	var moveID int64
 	for index := 0; index < len(batch.Entries); index++ {
-		// Quotes inside strings are escaped, so no key or value matches.
-		if !bytes.Contains(batch.Entries[index].Data, []byte(`"command":"slots-`)) {
+		if !isSlotEvent(batch.Entries[index]) {
 			continue
 		}
 		record, err := batch.Entries[index].DecodeRecord()
