@@ -38,6 +38,14 @@ type bucket struct {
 }
 
 func openBucket(path string, options S3Options) (Store, error) {
+	b := &bucket{}
+	if b.name, b.prefix, _ = strings.Cut(strings.TrimRight(path, "/")+"/", "/"); b.name == "" {
+		return nil, fmt.Errorf("the location %q names no bucket: it must be s3://BUCKET/PREFIX", "s3://"+path)
+	}
+	// MinIO stores an object without its leading slash, and lists nothing for a prefix that has one.
+	if strings.HasPrefix(b.prefix, "/") {
+		return nil, fmt.Errorf("the prefix of the location %q begins with a slash: use s3://%s/%s", "s3://"+path, b.name, strings.Trim(b.prefix, "/"))
+	}
 	endpoint, err := url.Parse(options.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the S3 endpoint %q must have the form https://HOST[:PORT] or http://HOST[:PORT]", options.Endpoint)
@@ -53,8 +61,6 @@ func openBucket(path string, options S3Options) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &bucket{}
-	b.name, b.prefix, _ = strings.Cut(strings.TrimRight(path, "/")+"/", "/")
 	b.client, err = minio.New(endpoint.Host, &minio.Options{Creds: source, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport})
 	return b, err
 }

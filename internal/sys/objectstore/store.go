@@ -31,10 +31,10 @@ type RevisionLister interface {
 // OpenStore returns the store at location, which is a path or s3://BUCKET/PREFIX. It performs no request.
 func OpenStore(location string, options S3Options) (Store, error) {
 	switch scheme, rest, isURL := strings.Cut(location, "://"); {
-	case !isURL:
+	case !isURL && !strings.HasPrefix(strings.ToLower(location), "s3:/"): // A path cleaner turns s3:// into s3:/.
 		return Directory(location), nil
-	case scheme == "s3":
+	case isURL && scheme == "s3":
 		return openBucket(rest, options)
 	}
-	return nil, fmt.Errorf("the location %q must be a directory or s3://BUCKET/PREFIX", location)
+	return nil, fmt.Errorf("the location %q must be s3://BUCKET/PREFIX or a directory, with ./ before a relative path that resembles a URL", location)
 }
