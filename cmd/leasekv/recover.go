@@ -78,7 +78,10 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 	store, groupErr := adminclient.NewDocumentStore(client)
 	if groupErr != nil {
 		_, err := r.recoverShards(ctx, client, nil, nil)
-		return cmp.Or(err, r.checkSlotsWithoutGroup(ctx, client)) // The check also runs if only some shards have been recovered.
+		if err = cmp.Or(err, r.checkSlotsWithoutGroup(ctx, client)); err != nil { // The check also runs if only some shards have been recovered.
+			return err
+		}
+		return r.confirmSlotsWithoutGroup(ctx, client)
 	}
 	if err := r.findDocumentOfResize(ctx, store); err != nil {
 		return err
@@ -101,6 +104,9 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 		if _, tableErr := reshard.FindShardsWithoutTable(ctx, store.GetClient(), true); tableErr != nil {
 			return errors.Join(err, tableErr)
 		}
+	}
+	if !hasSlotTables && !wasNeeded && err == nil { // The shards of an interrupted run may have no leader yet.
+		hasSlotTables, err = reshard.HasNodeWithSlotTable(ctx, store.GetClient())
 	}
 	switch {
 	case !hasSlotTables && store.GetClient().GetDocument().LastMoveID == 0:

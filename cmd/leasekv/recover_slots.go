@@ -19,9 +19,9 @@ import (
 // recoverSlots follows the recovery of the shards of a cluster that has slot tables.
 func (r recoverCommand) recoverSlots(ctx context.Context, store *adminclient.DocumentStore, hasNewEpoch bool) error {
 	if !hasNewEpoch {
-		cause := reshard.FindReassignmentCause(ctx, store)
+		cause, err := reshard.FindReassignmentCause(ctx, store)
 		if cause == "" {
-			return nil
+			return describeUnknownSlots(err)
 		}
 		if fmt.Fprintf(r.output, "The slots must be reassigned: %s.\n", cause); !r.isForced {
 			return errors.New("recovery is needed for the slots; nothing was modified: add --force to proceed")
@@ -91,12 +91,44 @@ func (r recoverCommand) checkSlotsWithoutGroup(ctx context.Context, client *admi
 	return nil
 }
 
-// reassignAdoptedSlots finishes the recoveries and the moves that the cluster could not finish without a configuration group.
-func reassignAdoptedSlots(ctx context.Context, output io.Writer, store *adminclient.DocumentStore) error {
-	if document := store.GetClient().GetDocument(); document.LastMoveID == 0 || document.FindSlotPlan() != nil || reshard.FindReassignmentCause(ctx, store) == "" {
+// confirmSlotsWithoutGroup repeats checkSlotsWithoutGroup, which ignores the shards without a leader, once each has one.
+func (r recoverCommand) confirmSlotsWithoutGroup(ctx context.Context, client *adminclient.Client) error {
+	client, _ = client.DiscoverClient(ctx) // A recovery may have changed the members.
+	hasSlotTables, err := reshard.HasNodeWithSlotTable(ctx, client)
+	if err != nil || !hasSlotTables {
+		return describeUnknownSlots(err)
+	}
+	if _, err := reshard.WaitForReports(ctx, client); err != nil {
+		return describeUnknownSlots(err)
+	}
+	return r.checkSlotsWithoutGroup(ctx, client)
+}
+
+// describeUnknownSlots returns nil if err is nil.
+func describeUnknownSlots(err error) error {
+	if err == nil {
 		return nil
 	}
+	return fmt.Errorf("cannot determine whether the slots need a reassignment: %w; repeat this command once every shard has a leader", err)
+}
+
+// reassignAdoptedSlots finishes the recoveries and the moves that the cluster could not finish without a configuration group.
+func reassignAdoptedSlots(ctx context.Context, output io.Writer, store *adminclient.DocumentStore) error {
+	if document := store.GetClient().GetDocument(); document.LastMoveID == 0 || document.FindSlotPlan() != nil {
+		return nil
+	}
+	if cause, err := reshard.FindReassignmentCause(ctx, store); cause == "" {
+		return describeUnknownSlots(err)
+	}
 	return reassignSlots(ctx, output, store, false)
+}
+
+// adviseReassignment returns the advice for the repetition of an interrupted restore, or nil in a cluster without slot tables.
+func adviseReassignment(ctx context.Context, client *adminclient.Client) error {
+	if client.GetDocument() == nil || !reshard.HasSlotTables(ctx, client) {
+		return nil
+	}
+	return errors.New("slots have moved, so a shard that an interrupted restore has loaded serves no slot: once every shard has its data, run leasekv recover --force")
 }
 
 func reassignSlots(ctx context.Context, output io.Writer, store *adminclient.DocumentStore, startsEmpty bool) error {

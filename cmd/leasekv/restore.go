@@ -84,7 +84,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 					err = restored.configureServingCluster(ctx, options.Client)
 				}
 			} else if errors.Is(err, backup.ErrHasData) {
-				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)))
+				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)), adviseReassignment(ctx, options.Client))
 			}
 			return err
 		},

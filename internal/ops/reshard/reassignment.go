@@ -26,12 +26,36 @@ func HasSlotTables(ctx context.Context, client *adminclient.Client) bool {
 	return slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return len(report.Runs) > 0 })
 }
 
-// FindReassignmentCause returns why the slots need ReassignSlots, or "". It modifies nothing, and ignores the shards without a leader.
-func FindReassignmentCause(ctx context.Context, store *adminclient.DocumentStore) string {
-	isConfirmed := store.ConfirmDocument(ctx) == nil
-	document := store.GetClient().GetDocument()
-	reports, _ := store.GetClient().CollectSlotReports(ctx)
-	isSettled := isConfirmed && document.FindSlotPlan() == nil && store.ConfirmDocument(ctx) == nil && store.GetClient().GetDocument().LastPlanID == document.LastPlanID
+// HasNodeWithSlotTable is like HasSlotTables, but also asks the followers while a shard has no leader.
+func HasNodeWithSlotTable(ctx context.Context, client *adminclient.Client) (bool, error) {
+	if document := client.GetDocument(); document != nil && document.LastMoveID > 0 {
+		return true, nil
+	}
+	if reports, err := client.CollectSlotReports(ctx); err == nil {
+		return slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return len(report.Runs) > 0 }), nil
+	}
+	return surveySlotTables(ctx, client, false)
+}
+
+// FindReassignmentCause returns why the slots need ReassignSlots, or "". It modifies nothing. While it finds no cause,
+// it waits for the shards without a leader, and fails if one remains.
+func FindReassignmentCause(ctx context.Context, store *adminclient.DocumentStore) (cause string, err error) {
+	err = retryDuringElections(ctx, store.GetClient(), func(context.Context) error {
+		// A query that the end of the wait interrupts could hide a cause.
+		isConfirmed := store.ConfirmDocument(ctx) == nil
+		document := store.GetClient().GetDocument()
+		reports, err := store.GetClient().CollectSlotReports(ctx)
+		isSettled := isConfirmed && document.FindSlotPlan() == nil && store.ConfirmDocument(ctx) == nil && store.GetClient().GetDocument().LastPlanID == document.LastPlanID
+		if cause = describeReassignmentCause(document, reports, isSettled); cause != "" {
+			return nil
+		}
+		return err
+	})
+	return cause, err
+}
+
+// describeReassignmentCause ignores the shards without a leader. isSettled means that no plan has run during the collection of reports.
+func describeReassignmentCause(document *configuration.Document, reports []adminapi.SlotReport, isSettled bool) string {
 	needsSlotTables := isSettled && adminclient.HasBegunMove(reports)
 	for shard, report := range reports {
 		switch recorded := document.Shards[shard]; {
@@ -84,7 +108,7 @@ func planReassignment(ctx context.Context, store *adminclient.DocumentStore, sta
 		return nil, nil, err
 	}
 	client, reassignment := store.GetClient(), &mover.Reassignment{}
-	reports, err := waitForReports(ctx, client)
+	reports, err := WaitForReports(ctx, client)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -123,15 +147,21 @@ func planReassignment(ctx context.Context, store *adminclient.DocumentStore, sta
 	return reassignment, shards, err
 }
 
-func waitForReports(ctx context.Context, client *adminclient.Client) (reports []adminapi.SlotReport, err error) {
-	timeout := leaderTimeoutCount * client.GetCluster().Timing.ElectionTimeout
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("every shard must have a leader within %v", timeout))
-	defer cancel()
-	err = adminclient.RetryUntilSuccess(ctx, func() (err error) {
+// WaitForReports returns the slot reports once every shard has a leader.
+func WaitForReports(ctx context.Context, client *adminclient.Client) (reports []adminapi.SlotReport, err error) {
+	err = retryDuringElections(ctx, client, func(ctx context.Context) (err error) {
 		reports, err = client.CollectSlotReports(ctx)
 		return err
 	})
 	return reports, err
+}
+
+// retryDuringElections repeats attempt until it succeeds, for at most leaderTimeoutCount election timeouts.
+func retryDuringElections(ctx context.Context, client *adminclient.Client, attempt func(context.Context) error) error {
+	timeout := leaderTimeoutCount * client.GetCluster().Timing.ElectionTimeout
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("every shard must have a leader within %v", timeout))
+	defer cancel()
+	return adminclient.RetryUntilSuccess(ctx, func() error { return attempt(ctx) })
 }
 
 // findSlotsWithoutTable returns the slots of which a shard without a slot table has a copy. Its data precedes the first move, or it has started empty.
