@@ -90,7 +90,8 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 	if len(r.shards) == 0 || r.options.StartsEmpty || hasSlotTables {
 		store, groupErr = recoverGroup(ctx, r.output, store, r.isForced, r.options.RemovesUnreachable)
 	}
-	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied) || errors.Is(groupErr, reconciler.ErrUsersUnknown)) {
+	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied) || errors.Is(groupErr, reconciler.ErrUsersUnknown) ||
+		errors.Is(groupErr, errOutdatedAddresses)) {
 		return groupErr
 	}
 	wasNeeded, err := r.recoverShards(ctx, store.GetClient(), store, groupErr)

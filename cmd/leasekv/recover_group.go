@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 )
@@ -22,6 +23,9 @@ func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.Docu
 		return store, fmt.Errorf("configuration group: machines that do not respond (%s) may hold a newer revision: start them, or add --remove-unreachable if they are permanently down",
 			strings.Join(recovery.SilentMachines, ", "))
 	}
+	if err := checkServingAddresses(ctx, store.GetClient()); err != nil {
+		return store, err
+	}
 	if !isForced {
 		return store, errors.New("recovery is needed for the configuration group; nothing was modified: add --force to proceed")
 	}
@@ -33,6 +37,35 @@ func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.Docu
 	}
 	fmt.Fprintln(output, describeGroup(recovered.GetClient().GetDocument()))
 	return recovered, nil
+}
+
+var errOutdatedAddresses = errors.New("restart the running machines with the cluster file that has the current addresses, and use it for this command; nothing was modified")
+
+// checkServingAddresses returns an error if a node of a shard with a majority of logs takes other addresses from its cluster file than
+// client has. A new group commits the leader's addresses, and no edit of a cluster file can undo that.
+func checkServingAddresses(ctx context.Context, client *adminclient.Client) error {
+	cluster, shards := client.GetCluster(), client.GetClusterStatus(ctx).Shards
+	return adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {
+		expected := cluster.GetLayout(node.Shard)
+		if expected.Revision.Number > 0 || !hasMajorityOfLogs(shards[node.Shard]) {
+			return nil
+		}
+		actual, _ := client.FetchLayout(ctx, node) // A node that does not respond reads its file at its next start.
+		if err := expected.CheckAddresses(actual); err != nil && actual.Revision.Number == 0 {
+			return fmt.Errorf("the addresses of shard %d on machine %s differ from those of this command: %w", node.Shard, node.Machine, errOutdatedAddresses)
+		}
+		return nil
+	})
+}
+
+func hasMajorityOfLogs(shard adminclient.ShardStatus) bool {
+	logCount := 0
+	for _, member := range shard.Members {
+		if member.Status != nil && member.Status.Replica.LastIndex > 0 {
+			logCount++
+		}
+	}
+	return logCount > len(shard.Members)/2
 }
 
 func printGroupRecovery(output io.Writer, recovery reconciler.GroupRecovery) {

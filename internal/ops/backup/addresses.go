@@ -15,7 +15,12 @@ func (p *RecoveryPlan) checkAddresses(ctx context.Context, client *adminclient.C
 	if next.Revision == p.survey.layout.Revision {
 		return nil
 	}
-	return adminclient.ForEachNode(listNodes(p.listReachable()), func(node topology.Node) error {
+	return checkOwnAddresses(ctx, client, next, listNodes(p.listReachable()))
+}
+
+// checkOwnAddresses returns an error unless each of nodes uses the address that it has in next.
+func checkOwnAddresses(ctx context.Context, client *adminclient.Client, next topology.Layout, nodes []topology.Node) error {
+	return adminclient.ForEachNode(nodes, func(node topology.Node) error {
 		own, err := client.FetchLayout(ctx, node)
 		if err != nil {
 			return err

@@ -72,6 +72,13 @@ func (b *Backup) RestoreShards(ctx context.Context, options RestoreOptions, shar
 	if err := b.checkMembersAreCurrent(ctx, options.Client, shards, targets, isFullRestore); err != nil {
 		return fmt.Errorf("nothing was modified, because the shards may have members that this command does not know: %w", err)
 	}
+	if !isFullRestore && options.ConfigureCluster == nil {
+		for _, shard := range shards {
+			if err := targets[shard].reviseAddresses(ctx, options.Client); err != nil {
+				return fmt.Errorf("shard %d: %w; nothing was modified", shard, err)
+			}
+		}
+	}
 	return b.restoreTargets(ctx, options, shards, targets)
 }
 
@@ -115,7 +122,9 @@ func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, sha
 		err = options.ConfigureCluster(ctx, client, listLayouts(client.GetCluster(), shards, targets))
 	}
 	if err == nil {
-		err = b.loadShards(ctx, options.Options, emptyShards, targets)
+		if err = b.loadShards(ctx, options.Options, emptyShards, targets); err == nil {
+			err = recordRevisedLayouts(ctx, client, emptyShards, targets)
+		}
 	} else {
 		err = errors.Join(err, errIncomplete)
 	}
@@ -161,6 +170,8 @@ type restoreTarget struct {
 	needsSlotTable bool
 	// claims is Backup.Claims if the backup is of the same incarnation, whose versions alone are comparable.
 	claims []slot.Claim
+	// hasNewAddresses is true if layout has a revision that the document lacks.
+	hasNewAddresses bool
 	// isWritten is true if a client's write has reached a member before its fence.
 	isWritten bool
 }

@@ -1,0 +1,62 @@
+package configuration
+
+import (
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const newHost = "127.0.0.2"
+
+// replaceMachines starts each of names on an empty directory of newHost, with edited cluster files.
+func (c *cluster) replaceMachines(names ...string) {
+	c.killMachines(names...)
+	c.removePath("", names...)
+	for _, path := range []string{c.getPath("first/cluster.toml"), c.getPath("operator/cluster.toml")} {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		for _, name := range names {
+			content = regexp.MustCompile(`(name = "`+name+`"\s+host = )"127.0.0.1"`).ReplaceAll(content, []byte(`$1"`+newHost+`"`))
+		}
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+	c.startMachines(names...)
+}
+
+func TestRunningMachinesReachAShardThatIsRestoredOnNewHosts(t *testing.T) {
+	lostMachines := []string{"m4", "m5", "m6"}
+	c := startMachines(t, "--shards=2", "127.0.0.1", "127.0.0.1", "127.0.0.1")
+	c.startMachines(lostMachines...)
+	c.requireSuccess("init")
+	require.Equal(t, lostMachines, listMachines(c.getClient().GetCluster().GetShardNodes(1)))
+	c.writeCards(1)
+	c.requireSuccess("backup", "--output", c.getPath("backup"))
+	c.replaceMachines(lostMachines...)
+	c.requireSuccess("restore", "--shard=1", "--input", c.getPath("backup"))
+	for _, node := range c.openStore().GetClient().GetDocument().FindLayout(1).Nodes {
+		require.Equal(t, newHost, node.Host)
+	}
+	c.waitForReply("OK", c.getGatewayAddress("m2"), "", "SET", "a", "1") // Slot 15495 is in shard 1.
+	c.requireCards(selectValue("", "", "1"))
+}
+
+func TestRecoverOfTheGroupRefusesToCommitFormerHosts(t *testing.T) {
+	c := startMachines(t, "--shards=4", "127.0.0.1")
+	c.startMachines("m4")
+	c.requireSuccess("init")
+	c.writeCards(1)
+	c.replaceMachines("m2", "m3")
+	c.waitForOutput("restart the running machines.*nothing was modified", "recover")
+	require.Contains(t, c.requireFailure("recover", "--force"), "restart the running machines")
+
+	c.killMachines("m1", "m4")
+	c.startMachines("m1", "m4")
+	c.waitForOutput("recovery is needed for 2 of the shards", "recover")
+	c.requireSuccess("recover", "--force")
+	c.requireSuccess("plan", "wait")
+	for _, node := range c.openStore().GetClient().GetDocument().ListPossibleNodes() {
+		require.Equal(t, node.Machine == "m2" || node.Machine == "m3", node.Host == newHost, "node %d has the host %s", node.ID, node.Host)
+	}
+}
