@@ -28,7 +28,7 @@ The same load on 4 CPUs, one run each. No request failed, and the longest gap be
 | 30 ms | 0-6000, with writes | See above | 35 s. The purge took over 25 s more |
 | None | 0-6000, with writes | Not run | 6.4 s |
 
-**Cost.** Outside a move, admission compares the backlog with a field instead of a constant. Under a bulk load, the target applies entries of up to 1 MiB, which delays its reads; that was not measured. Small senders share their reserve with the bulk sender, and wait once it is used up.
+**Cost.** Outside a move, admission compares the backlog with a field instead of a constant. Under a bulk load, the target applies entries of up to 1 MiB, which delays its reads. Small senders share their reserve with the bulk sender, and wait once it is used up.
 
 The throttled sender waits longer. One Go client sent debits at a fixed rate for 16 s, during two moves of 100 slots. Without the fix, at least one move ended only after the load; with it, each took at most 7.1 s. No request failed. One run each:
 
@@ -39,6 +39,16 @@ The throttled sender waits longer. One Go client sent debits at a fixed rate for
 | 60 ms | 30,000 | 1.2, 2.4 | 0.39, 0.29 |
 | 100 ms | 15,000 | 1.3, 3.7 | 0.44, 0.53 |
 
+A model checker measured the following on 4 shared CPUs, with a link delay of 15 ms, mostly in one run each. Its build also logged the steps.
+
+- A throttling lasted about 500 ms, in which 3 to 5 steps of 1 MiB committed. `TestMoveEndsUnderBulkLoad` therefore models 4. Its largest case fails with 3.
+- With 40,000 debits a second in the moving slots, the target's reads took at most 29 ms instead of 7 ms. The debits in the reserve defeated further releases, and the move ended after 10 throttlings and 13 s.
+- With 40 connections that sent 8 MB/s to the leader, the reserve was used up in each of 6 throttlings. Sequential debits of another slot took up to 566 ms instead of 84 ms.
+- After a kill of the mover's node, a kill or pause of the source's leader, and `plan cancel`, each during a throttling, the load regained its rate and no acknowledged write was missing.
+
 **Open.** The copy still sends 16 KiB in each commit, and the move starts again if the feed wraps before its end. Under a lag of well over 100 ms, the throttling can end before the next release arrives. A longer one would make writes time out. Both were shown only with the mover on bare states.
 
-**Tests.** `TestMoveEndsUnderBulkLoad`, `TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling`, `TestRefusedReleaseThrottlesBulkSendersForALimitedTime` and `TestThrottlingEndsWithTheExport`. Expected failures: `TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed` and `TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling`.
+A target of 0.4.0 refuses a request body above 1 MiB, which is a step of about 768 KiB. The mover then alternates between 32 and 64 reads and proposes no release, so a load above 512 KiB for each step still starves the move, as on real nodes with 6 MB/s. The smaller steps were applied, archived and restored correctly.
+An attempt proposed the release after a failure of the largest step. In the model, that ended a move under 550 KB for each step only with a throttling of 8 steps, so it was dropped. A limit of 47 reads would slow every move that falls behind, and was not tried.
+
+**Tests.** `TestMoveEndsUnderBulkLoad`, `TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling`, `TestRefusedReleaseThrottlesBulkSendersForALimitedTime` and `TestThrottlingEndsWithTheExport`. Expected failures: `TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed`, `TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling`, `TestKnownIssueMoveFailsIfTheTargetRefusesTheLargestStep` and `TestKnownIssueThrottlingForAMoveDelaysWritesOfOtherSlots`.

@@ -27,9 +27,15 @@ type bulkLoad struct {
 	initialCount int
 	// throttleStepCount is the number of steps for which the source's leader throttles writes. It has a default.
 	throttleStepCount int
+	// maxStepSize, unless 0, bounds the Data that the target accepts.
+	maxStepSize int
 }
 
-// loadedMove moves lowerHalf under a bulkLoad. As a leader does, its source admits no write for a few commits after a refused release.
+// defaultThrottleStepCount is the number of steps of 1 MiB that fit into one throttling on real nodes with a link delay of 15 ms.
+const defaultThrottleStepCount = 4
+
+// loadedMove moves lowerHalf under a bulkLoad. Its source admits no write for throttleStepCount steps after a refused release.
+// A real leader throttles for a time instead, and still admits the reserve for small senders.
 type loadedMove struct {
 	bulkLoad
 	t                                *testing.T
@@ -51,12 +57,15 @@ func (s loadedShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	if m.remainingThrottleCount--; m.remainingThrottleCount < 0 && m.source.state.GetSlotPhase(0) == kv.PhaseExporting {
 		m.writeKeys(m.writeCount)
 	}
+	if m.maxStepSize > 0 && len(step.Data) > m.maxStepSize {
+		return false, fmt.Errorf("the step has %d bytes, which exceeds maxStepSize", len(step.Data))
+	}
 	if step.Kind == kv.StepEffects {
 		m.largestStepSize = max(m.largestStepSize, len(step.Data))
 	}
 	if isApplied, err = s.localShard.ProposeStep(step); !isApplied && step.Kind == kv.StepRelease {
 		m.refusalCount++
-		if stepCount := cmp.Or(m.throttleStepCount, 8); m.remainingThrottleCount <= -stepCount {
+		if stepCount := cmp.Or(m.throttleStepCount, defaultThrottleStepCount); m.remainingThrottleCount <= -stepCount {
 			m.remainingThrottleCount = stepCount
 		}
 	}
@@ -128,7 +137,7 @@ func TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling(t *testing.T) {
 	require.Zero(t, move.refusalCount)
 }
 
-// journal/bugs/move-starves-under-bulk-load.md describes the bug. Remove these two tests with their row in docs/known-issues.md.
+// journal/bugs/move-starves-under-bulk-load.md describes the bug. Remove these three tests with their row in docs/known-issues.md.
 func TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed(t *testing.T) {
 	load := bulkLoad{tag: stayingTag, valueSize: 1000, initialCount: 2 * kv.MinFeedCapacity / 1000}
 	_, err := runLoadedMove(t, load, defaultFeedCapacity)
@@ -141,4 +150,14 @@ func TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed(t *testing.T) {
 func TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling(t *testing.T) {
 	_, err := runLoadedMove(t, bulkLoad{tag: movingTag, writeCount: 1, valueSize: kv.MaxRemainderSize, throttleStepCount: 1}, defaultFeedCapacity)
 	require.ErrorIs(t, err, errStepLimit, "the correct result is nil")
+}
+
+// A node of release 0.4.0 accepts a request body of 1 MiB, in which Data is encoded in base64.
+func TestKnownIssueMoveFailsIfTheTargetRefusesTheLargestStep(t *testing.T) {
+	load := bulkLoad{tag: movingTag, writeCount: 550, valueSize: 1000}
+	_, err := runLoadedMove(t, load, defaultFeedCapacity)
+	require.NoError(t, err)
+	load.maxStepSize = 1 << 20 / 4 * 3
+	_, err = runLoadedMove(t, load, defaultFeedCapacity)
+	require.ErrorIs(t, err, kv.ErrFeedTrimmed, "the correct result is nil")
 }

@@ -99,3 +99,24 @@ func TestThrottlingEndsWithTheExport(t *testing.T) {
 		require.NoError(t, n.proposeWriteAfter(smallSenderSize))
 	}
 }
+
+// journal/bugs/move-starves-under-bulk-load.md describes the bug. Remove this test with its row in docs/known-issues.md.
+func TestKnownIssueThrottlingForAMoveDelaysWritesOfOtherSlots(t *testing.T) {
+	// Each bulk sender has no write in flight, so its next one uses the reserve.
+	bulkWrite := kv.AppendCommand(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("b")}, Values: [][]byte{make([]byte, smallSenderSize/2)}})
+	measureWriteDelay := func(isReleaseRefused bool) time.Duration {
+		n := startExportingLeader(t)
+		if isReleaseRefused {
+			n.proposeRefusedRelease(2)
+		}
+		for range 4 * reserveSize / len(bulkWrite) {
+			if err := n.ProposeCommand(bulkWrite, n); err != nil {
+				require.ErrorIs(t, err, ErrThrottled)
+			}
+			n.runUntil(time.Second, func() bool { return n.writes.waiters.GetLength() == 0 })
+		}
+		return n.runUntil(time.Minute, func() bool { return n.proposeWriteAfter(0) == nil })
+	}
+	require.Zero(t, measureWriteDelay(false))
+	require.Positive(t, measureWriteDelay(true), "the correct delay is 0")
+}
