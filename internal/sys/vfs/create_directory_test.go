@@ -45,3 +45,12 @@ func TestCreateDirectorySyncsTheEntriesOfAKilledCall(t *testing.T) {
 func TestCreateDirectorySyncsNothingAboveAMountPoint(t *testing.T) {
 	require.NoError(t, createDirectory("/proc", func(string) error { return os.ErrInvalid }))
 }
+
+// Landlock can refuse to open a parent that access(2) reports as readable.
+func TestCreateDirectoryAcceptsOnlyAnExistingDirectoryInAParentThatCannotBeOpened(t *testing.T) {
+	root, refuseSync := t.TempDir(), func(string) error { return os.ErrPermission }
+	require.NoError(t, createDirectory(root, refuseSync))
+	require.ErrorIs(t, createDirectory(filepath.Join(root, "new"), refuseSync), os.ErrPermission)
+	require.NoDirExists(t, filepath.Join(root, "new"))
+	require.ErrorIs(t, createDirectory(root, func(string) error { return os.ErrInvalid }), os.ErrInvalid)
+}

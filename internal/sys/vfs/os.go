@@ -74,7 +74,11 @@ func createDirectory(path string, syncDirectory func(string) error) error {
 	if info, err := os.Stat(path); err == nil && !info.IsDir() {
 		return &fs.PathError{Op: "mkdir", Path: path, Err: unix.ENOTDIR}
 	} else if err == nil && isCreatableEntry(path) {
-		return syncDirectory(parentPath)
+		// No call keeps a new directory in a parent that it cannot open. access(2) does not show a refusal by a sandbox.
+		if err := syncDirectory(parentPath); !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		return nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -93,12 +97,12 @@ func createDirectory(path string, syncDirectory func(string) error) error {
 }
 
 // isCreatableEntry reports whether CreateDirectory can have created the existing path: it is no mount point, and its
-// parent is readable and writable.
+// parent is writable.
 func isCreatableEntry(path string) bool {
 	var status, parentStatus unix.Stat_t
 	parentPath := filepath.Dir(path)
 	return unix.Stat(path, &status) == nil && unix.Stat(parentPath, &parentStatus) == nil && status.Dev == parentStatus.Dev &&
-		unix.Faccessat(unix.AT_FDCWD, parentPath, unix.R_OK|unix.W_OK, unix.AT_EACCESS) == nil
+		unix.Faccessat(unix.AT_FDCWD, parentPath, unix.W_OK, unix.AT_EACCESS) == nil
 }
 
 func (d *osDirectory) acquireLock() error {
