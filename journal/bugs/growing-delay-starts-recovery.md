@@ -5,7 +5,7 @@ Of five voters, one was down and three rebooted with read-only identity director
 
 **Cause.** The nodes took the span in which appends arrived for the span in which their sender led. It had long stepped down, but its release was delayed too.
 
-**Fix.** The leader must also have answered a probe that was sent an election timeout and the request timeout after its first append arrived. A later answer of a former leader carries its release, so no delay can fake this. The node probes its leader even if its log lacks that member.
+**Fix.** The leader must also have answered a probe that was sent an election timeout and the request timeout after its first append arrived. A later answer of a former leader carries its release. [A paused leader](paused-leader-starts-recovery.md) needed a further condition. The node probes its leader even if its log lacks that member.
 
 **Tests.** `TestUnprovedLogEndStartsNoRecoveryWithoutALateAnswerOfItsLeader`, and the growing delay of the simulator's `TestLateAppendsStartNoRecoveryOfAnUnprovedMajority`.
 

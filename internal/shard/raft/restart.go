@@ -53,7 +53,8 @@ type restartCheck struct {
 	appendTerm                      Term
 	firstAppendTime, lastAppendTime clock.Instant
 	// leaderProbeTime is the send time of the newest probe that a leader has answered before it released its term.
-	leaderProbeTime clock.Instant
+	// confirmedProbeTime is its value at the last append.
+	leaderProbeTime, confirmedProbeTime clock.Instant
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
 	// receivedCopies holds, for each peer, the last answer with entries.

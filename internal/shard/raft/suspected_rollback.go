@@ -59,7 +59,7 @@ func (g *restartGuard) recordAppendTime() {
 	if check.appendTerm != g.state.Term || g.now.Raw.Sub(check.lastAppendTime) >= g.config.Timing.ElectionTimeout {
 		check.appendTerm, check.firstAppendTime = g.state.Term, g.now.Raw
 	}
-	check.lastAppendTime = g.now.Raw
+	check.lastAppendTime, check.confirmedProbeTime = g.now.Raw, check.leaderProbeTime
 }
 
 // lacksRecoveryQuorum reports whether an unproved log end must not start a recovery yet. Only a majority of other voters can finish
@@ -71,9 +71,10 @@ func (g *restartGuard) lacksRecoveryQuorum() bool {
 	// A leader whose appends have outlasted its quorum deadline and one gap has a majority without this node. The log may
 	// lack those voters, and gets no entries while this node acknowledges nothing.
 	// A growing delay can spread the appends, so the leader must also have answered a probe that was sent after that deadline.
+	// An append must follow the answer, because a leader that was paused can answer before it checks the deadline.
 	check, timeout := g.check, g.config.Timing.ElectionTimeout
 	deadline := check.firstAppendTime.Add(timeout + g.config.RequestTimeout)
-	if check.lastAppendTime >= deadline.Add(timeout) && check.leaderProbeTime >= deadline {
+	if check.lastAppendTime >= deadline.Add(timeout) && check.confirmedProbeTime >= deadline {
 		return false
 	}
 	membership, count := g.log.getMembership(), 0

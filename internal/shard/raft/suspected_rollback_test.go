@@ -43,10 +43,10 @@ func TestUnprovedLogEndNeedsAnAnswerFromEveryVoter(t *testing.T) {
 }
 
 // runUnprovedFollower delivers six appends of leader, at intervals of half an election timeout. The leader answers
-// the probes behind the first answeredRoundCount of them. It returns whether node 1 was recovering after each.
-func runUnprovedFollower(leader NodeID, answeredRoundCount Round) (isRecovering []bool) {
+// the probes behind the first answeredRoundCount of them. It returns node 1, and whether it was recovering after each.
+func runUnprovedFollower(leader NodeID, answeredRoundCount Round) (core *Core, isRecovering []bool) {
 	state, timing := HardState{Term: 1}, NewDefaultTiming()
-	core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: timing, RequestTimeout: timing.ElectionTimeout / 2}, state, clock.Reading{})
+	core = New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: timing, RequestTimeout: timing.ElectionTimeout / 2}, state, clock.Reading{})
 	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
 	core.DistrustLogEnd()
 	for round := range Round(6) {
@@ -64,17 +64,34 @@ func runUnprovedFollower(leader NodeID, answeredRoundCount Round) (isRecovering 
 		}
 		isRecovering = append(isRecovering, core.state.IsRecovering)
 	}
-	return isRecovering
+	return core, isRecovering
 }
 
 // The log of node 1 lacks the replacement of node 3 by node 4, so the voters that it knows can never be a majority.
 func TestUnprovedLogEndRecoversOnceItsLeaderOutlastsTheQuorumTimeout(t *testing.T) {
 	for _, leader := range []NodeID{2, 4} {
-		require.Equal(t, []bool{false, false, false, false, false, true}, runUnprovedFollower(leader, 6), "leader %d", leader)
+		_, isRecovering := runUnprovedFollower(leader, 6)
+		require.Equal(t, []bool{false, false, false, false, false, true}, isRecovering, "leader %d", leader)
 	}
 }
 
 // A growing delay spreads the appends of a leader that has since stepped down over any time.
 func TestUnprovedLogEndStartsNoRecoveryWithoutALateAnswerOfItsLeader(t *testing.T) {
-	require.NotContains(t, runUnprovedFollower(2, 3), true)
+	_, isRecovering := runUnprovedFollower(2, 3)
+	require.NotContains(t, isRecovering, true)
+}
+
+// A leader that resumes after a pause can answer its queued probes before its timers make it step down. It then sends no append.
+func TestUnprovedLogEndStartsNoRecoveryUntilAnAppendFollowsTheLateAnswer(t *testing.T) {
+	core, isRecovering := runUnprovedFollower(2, 0)
+	require.NotContains(t, isRecovering, true)
+	now, last := core.now, Position{Index: 100, Term: 1}
+	response := &ProbeResponse{Nonce: core.nonce, SendTime: now.Raw, Last: last, CannotVote: true}
+	core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: 2, To: 1, Term: 1, ProbeResponse: response})
+	core.AdvanceTimers(now)
+	require.False(t, core.state.IsRecovering)
+	request := &Append{Round: 7, MaxPromise: NewDefaultTiming().ElectionTimeout, Previous: last, Commit: 100}
+	core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: 1, Append: request})
+	core.AdvanceTimers(now)
+	require.True(t, core.state.IsRecovering)
 }
