@@ -10,16 +10,22 @@ import (
 // loadUnidentifiedStates makes every record uncertain if a state file of release 0.4.0 may be of this import. Such a file holds
 // only a position, and its name is a digest of the incarnation and of the source's processes, which may both have changed.
 func (r *importRun) loadUnidentifiedStates(ctx context.Context, inventory Inventory) error {
-	positions := map[string]Position{}
+	states, isFile := map[string]importState{}, inventory.Location == ""
+	precedesRun := func(state importState) bool {
+		return !inventory.IdentityTime.IsZero() && inventory.IdentityTime.Before(state.StartTime)
+	}
 	paths, _ := r.listOtherStatePaths() // A file that this user cannot read is not of its import.
 	for _, path := range paths {
 		var state importState
-		if LoadState(path, &state) == nil && state.Submitted == nil {
-			positions[path] = state.Next
+		if LoadState(path, &state) != nil || state.Submitted != nil {
+			continue
+		}
+		// If neither the identity nor the incarnation has changed, loadImportState finds the file of this import by its name.
+		if isSameIdentity := isFile || precedesRun(state); !isSameIdentity || r.mayBeRestored() {
+			states[path] = state
 		}
 	}
-	isFile := inventory.Location == ""
-	if len(positions) == 0 || isFile && !r.mayBeRestored() {
+	if len(states) == 0 {
 		return nil
 	}
 	// The batches of a file end at the same positions as in release 0.4.0.
@@ -36,10 +42,10 @@ func (r *importRun) loadUnidentifiedStates(ctx context.Context, inventory Invent
 	if err != nil {
 		return err
 	}
-	for _, path := range slices.Sorted(maps.Keys(positions)) {
+	for _, path := range slices.Sorted(maps.Keys(states)) {
 		isPossibleMatch := hasStoredKey
-		if position := positions[path]; isFile && position != (Position{}) {
-			isPossibleMatch = batchEnds[position]
+		if state := states[path]; isFile && state.Next != (Position{}) {
+			isPossibleMatch = batchEnds[state.Next] && (hasStoredKey || precedesRun(state))
 		}
 		if isPossibleMatch {
 			r.result.StatePaths, r.result.HasUnidentifiedState = append(r.result.StatePaths, path), true

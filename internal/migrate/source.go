@@ -66,6 +66,8 @@ type Inventory struct {
 	RecordCount int64
 	// Identity is equal for two sources only if their positions have the same meaning.
 	Identity string
+	// IdentityTime, unless zero, is a time since which the source has had Identity.
+	IdentityTime time.Time
 	// LegacyIdentities are those that earlier versions gave the source.
 	LegacyIdentities []string
 	// Location, unless empty, names a source whose Identity changes when it restarts.

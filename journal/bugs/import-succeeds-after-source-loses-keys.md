@@ -11,7 +11,7 @@ Counts were not enough: added keys hid deleted ones, and a repeat could not tell
 The comparison, and the first read of each repeat, require every listed key that has over 5 s left. The list goes when a comparison completes and leaves no uncertain key.
 The import thus covers the keys of its first complete read. A run that fails in that read has written nothing and leaves no list, so its repeat is a first import.
 
-The counts also took a skipped hash whose last field expired for a loss. They now allow for expired fields; `expired_subkeys`, the name of Redis, was not tested.
+The counts also took a skipped hash whose last field expired for a loss. They now allow for expired fields, which Valkey 9.1 counts as `expired_fields` and Redis 8.8 as `expired_subkeys`.
 
 **Cost.** 17 bytes of memory for each key, and up to 48 on disk while the import is incomplete. A million keys took 13.9 and 15.6 s instead of 13.8 s twice, and 104 MiB instead of 67, on three shared vCPUs.
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -48,7 +49,7 @@ func (r repeatedImport) writeLegacyState(incarnation raft.HistoryID, suffix stri
 	identity := fmt.Sprintf(`%x csvfile.Options{Encoding:"", Delimiter:"", KeyColumn:"", ValueColumn:"", LimitColumn:"", ReleasesHolds:false, KeyPrefix:"", KeySuffix:"", `+
 		`DecimalMark:"", DecimalCount:0, HasVerbatimKeys:false, HasVerbatimValues:false%s}`, sha256.Sum256([]byte(r.content)), suffix)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", fmt.Sprintf("%s %016x", r.Topology.ID, uint64(incarnation)), identity))
-	r.writeFile(fmt.Sprintf("leasekv-import-%x.json", digest[:8]), fmt.Sprintf(`{"start_time":"2027-01-01T00:00:00Z","next":{"partition":0,"offset":%d}}`, lastLine))
+	r.writeFile(fmt.Sprintf("leasekv-import-%x.json", digest[:8]), fmt.Sprintf(`{"start_time":"2020-01-01T00:00:00Z","next":{"partition":0,"offset":%d}}`, lastLine))
 	r.executeCommand("SET", r.deletedKey, "100")
 }
 
@@ -155,16 +156,18 @@ func TestStateOfRelease040AppliesAfterARestore(t *testing.T) {
 	const formerIncarnation = 1
 	cluster := startFixture(t, testcluster.Options{ReplicaCount: 1})
 	for index, variant := range []struct {
-		name                                string
-		lastLine                            int
-		isRestored, hasKey, isPossibleMatch bool
+		name                                         string
+		lastLine                                     int
+		isRestored, hasKey, isNewer, isPossibleMatch bool
 	}{
-		{"complete", 2, true, true, true},
-		{"complete,all-keys-deleted", 2, true, false, true},
-		{"interrupted", 0, true, true, true},
-		{"other-file", 3, true, true, false},
-		{"other-interrupted-file", 0, true, false, false},
-		{"not-restored", 2, false, true, false},
+		{"complete", 2, true, true, false, true},
+		{"complete,copied", 2, true, true, true, true},
+		{"complete,all-keys-deleted", 2, true, false, false, true},
+		{"interrupted", 0, true, true, true, true},
+		{"other-file", 3, true, true, false, false},
+		{"other-file,same-line-count", 2, true, false, true, false},
+		{"other-interrupted-file", 0, true, false, false, false},
+		{"not-restored", 2, false, true, false, false},
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			r := repeatedImport{fixture: cluster.newSubtest(t), deletedKey: fmt.Sprint("deleted:", index), otherKey: fmt.Sprint("other:", index)}
@@ -174,11 +177,15 @@ func TestStateOfRelease040AppliesAfterARestore(t *testing.T) {
 			if variant.hasKey {
 				r.executeCommand("SET", r.otherKey, "100")
 			}
+			path := r.writeFile("cards.csv", r.content)
+			if !variant.isNewer {
+				require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+			}
 			options := r.buildOptions(formerIncarnation + 1)
 			options.IsClusterRestored = func() (bool, error) { return variant.isRestored, nil }
 			for _, createsUncertain := range []bool{false, false, true} {
 				options.CreatesUncertain = createsUncertain
-				result, err := migrate.RunImport(t.Context(), openFile(t, r.writeFile("cards.csv", r.content)), options)
+				result, err := migrate.RunImport(t.Context(), openFile(t, path), options)
 				require.NoError(t, err)
 				isUncertain := variant.isPossibleMatch && !createsUncertain
 				require.Equal(t, isUncertain, result.UncertainCount > 0)
@@ -190,7 +197,37 @@ func TestStateOfRelease040AppliesAfterARestore(t *testing.T) {
 
 // writeLegacyServerState writes the state file of a complete import of release 0.4.0 from a process that has ended.
 func (f *fixture) writeLegacyServerState() {
-	f.writeFile("leasekv-import-0123456789abcdef.json", `{"start_time":"2027-01-01T00:00:00Z","next":{"partition":1,"offset":0}}`)
+	f.writeFile("leasekv-import-0123456789abcdef.json", `{"start_time":"2020-01-01T00:00:00Z","next":{"partition":1,"offset":0}}`)
+}
+
+// Release 0.4.0 has named the state of a server that was already its own primary by the present run_id.
+func TestStateOfRelease040IsNotOfAServerThatWasRunning(t *testing.T) {
+	const incarnation = 1
+	cluster := startFixture(t, testcluster.Options{ReplicaCount: 1})
+	cluster.executeCommand("SET", "shared", "100")
+	for _, variant := range []string{"running", "restored", "promoted"} {
+		t.Run(variant, func(t *testing.T) {
+			f, ctx, port := cluster.newSubtest(t), t.Context(), testcluster.ReservePorts(t, 1)
+			primary := startServer(t, findServerProgram(t), port, "", "--repl-diskless-sync-delay", "0")
+			require.NoError(t, primary.MSet(ctx, "shared", 100, variant, 100).Err())
+			address := "redis://" + formatAddress(port)
+			if variant == "promoted" {
+				var replica *redis.Client
+				replica, address = startSourceServer(t)
+				require.NoError(t, replica.Do(ctx, "REPLICAOF", "127.0.0.1", port).Err())
+				testcluster.WaitForValue(t, "100", func() string { return replica.Get(ctx, variant).Val() })
+				require.NoError(t, replica.Do(ctx, "REPLICAOF", "NO", "ONE").Err())
+			}
+			f.writeFile("leasekv-import-0123456789abcdef.json",
+				fmt.Sprintf(`{"start_time":%q,"next":{"partition":1,"offset":0}}`, time.Now().Add(time.Hour).Format(time.RFC3339)))
+			options := f.buildOptions(incarnation)
+			options.IsClusterRestored = func() (bool, error) { return variant == "restored", nil }
+			result, err := migrate.RunImport(ctx, openServer(t, address), options)
+			require.NoError(t, err)
+			require.Equal(t, variant != "running", result.UncertainCount == 1)
+			require.Equal(t, variant == "running", f.executeCommand("EXISTS", variant).Integer == 1)
+		})
+	}
 }
 
 // A source of which the cluster has no key must be imported. That leaves the bug of journal/bugs/import-recreates-deleted-keys.md.

@@ -177,3 +177,16 @@ func TestSkippedHashMayExpireDuringAnImport(t *testing.T) {
 	f.requireImport("1 equal", address, "--skip-unsupported")
 	f.requireValue("card", "100")
 }
+
+// SCAN and PTTL report a hash whose fields have all expired as a key without a TTL, until the server removes it.
+func TestHashWhoseFieldsHaveExpiredIsNotALostKey(t *testing.T) {
+	f, ctx, port := startFixture(t, testcluster.Options{ReplicaCount: 1}), t.Context(), testcluster.ReservePorts(t, 1)
+	server, address := startServer(t, findServerProgram(t), port, "", "--enable-debug-command", "local"), "redis://"+formatAddress(port)
+	require.NoError(t, server.Do(ctx, "DEBUG", "SET-ACTIVE-EXPIRE", 0).Err())
+	require.NoError(t, server.Set(ctx, "card", 100, 0).Err())
+	require.NoError(t, server.HSet(ctx, "session", "user", 1).Err())
+	require.NoError(t, server.HPExpire(ctx, "session", 100*time.Millisecond, "user").Err())
+	testcluster.WaitForValue(t, "map[]", func() string { return fmt.Sprint(server.HGetAll(ctx, "session").Val()) })
+	require.NoError(t, f.importWithFault(openServer(t, address), "", nil))
+	f.requireValue("card", "100")
+}

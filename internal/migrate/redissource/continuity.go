@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -17,6 +18,8 @@ type primaryStatus struct {
 	expiredCount int64
 	// expiredFieldCount is that of hash fields. A hash ends with its last field, and expiredCount omits it.
 	expiredFieldCount int64
+	// primarySinceTime follows the start of the process. It is zero if the process may have been a replica.
+	primarySinceTime time.Time
 }
 
 func parseStatus(info *redis.InfoCmd, database int) (status primaryStatus, err error) {
@@ -24,6 +27,11 @@ func parseStatus(info *redis.InfoCmd, database int) (status primaryStatus, err e
 		return status, err
 	}
 	status.runID, status.role = info.Item("Server", "run_id"), info.Item("Replication", "role")
+	// Servers before Redis 7 lack total_net_repl_input_bytes, and CONFIG RESETSTAT clears it. The uptime is rounded either way.
+	if seconds, err := strconv.ParseInt(info.Item("Server", "uptime_in_seconds"), 10, 32); err == nil &&
+		info.Item("Stats", "total_net_repl_input_bytes") == "0" && info.Item("Replication", "second_repl_offset") == "-1" {
+		status.primarySinceTime = time.Now().Add(-time.Duration(seconds-1) * time.Second)
+	}
 	if status.expiredCount, err = strconv.ParseInt(cmp.Or(info.Item("Stats", "expired_keys"), "0"), 10, 64); err != nil {
 		return status, fmt.Errorf("INFO expired_keys: %w", err)
 	}

@@ -25,7 +25,7 @@ func (p *page) describeOtherTypes(ctx context.Context, indexes []int) error {
 	var hashIndexes []int
 	for _, index := range indexes {
 		if record, name := &p.records[index], types[index].Val(); name == "none" {
-			record.IsHash = true // It has expired, and fetchValues omits an empty hash.
+			record.IsHash, p.isExpiredHash[index] = true, true // It has expired, and fetchValues omits an empty hash.
 		} else if name != kv.TypeHash.String() {
 			record.Unsupported = "its type is " + name
 		} else if err := migrate.CheckHashLimits(int(lengths[index].Val()), 0); err != nil {
@@ -56,11 +56,15 @@ func (p *page) describeHashes(ctx context.Context, indexes []int) error {
 			p.records[index].Unsupported = err.Error()
 		} else if p.valueSizes[index] = len(hash); len(fields) > 0 {
 			ttls[index] = pipeline.HPTTL(ctx, p.records[index].Key, fields...)
+		} else {
+			p.isExpiredHash[index] = true
 		}
 	}
 	// A server without HPTTL has no fields that expire.
 	err := executePipeline(ctx, pipeline, func(err error) bool { return redis.HasErrorPrefix(err, "unknown command") })
 	for index, command := range ttls {
+		const missingFieldTTL = -2
+		p.isExpiredHash[index] = slices.Contains(command.Val(), missingFieldTTL)
 		if slices.ContainsFunc(command.Val(), func(ttl int64) bool { return ttl >= 0 }) {
 			p.records[index].Unsupported = "a field of the hash has a TTL"
 		}

@@ -29,6 +29,8 @@ type page struct {
 	start, next migrate.Position
 	// ttlLatency is the most by which the ExpiryTime of a record is late.
 	ttlLatency time.Duration
+	// isExpiredHash is parallel to records. It marks the hashes that had no field, or lost one, while they were read.
+	isExpiredHash []bool
 }
 
 // forEachPage visits the pages from position on. Its partition is the index of a primary, and its offset a cursor.
@@ -131,6 +133,7 @@ func (p *page) describeKeys(ctx context.Context, keys []string) error {
 		}
 		p.records, p.valueSizes = append(p.records, record), append(p.valueSizes, size)
 	}
+	p.isExpiredHash = make([]bool, len(p.records))
 	return p.describeOtherTypes(ctx, otherIndexes)
 }
 
@@ -140,13 +143,19 @@ func (s *Source) CheckRecords(ctx context.Context, addProgress func(int)) (migra
 	for _, status := range s.initialStatuses {
 		inventory.PersistentCount += status.persistentCount
 	}
+	if len(s.initialStatuses) == 1 { // A resharding changes the identity of a cluster without a restart.
+		inventory.IdentityTime = s.initialStatuses[0].primarySinceTime
+	}
 	var examples strings.Builder
 	unsupportedCount := 0
 	err := s.forEachPage(ctx, migrate.Position{}, func(current page) error {
 		inventory.RecordCount += int64(len(current.records))
 		addProgress(len(current.records))
-		for _, record := range current.records {
+		for index, record := range current.records {
 			if record.Unsupported == "" {
+				if current.isExpiredHash[index] {
+					continue
+				}
 				if !record.ExpiryTime.IsZero() {
 					record.ExpiryTime = record.ExpiryTime.Add(-current.ttlLatency)
 				}
