@@ -95,6 +95,9 @@ func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
 	case member.Status.IsLoading():
 		return fmt.Errorf("node %d is loading its data", id)
 	case member.Status.Replica.IsRecovering || member.Status.Replica.AppliedIndex < index:
+		if err := member.Status.Replica.SupportedFeatureVersion.CheckSupport(h.leader.Replica.FeatureVersion); err != nil {
+			return fmt.Errorf("node %d cannot catch up until you upgrade machine %s: %w", id, member.Machine, err)
+		}
 		return fmt.Errorf("node %d is catching up: it has applied index %d of %d", id, member.Status.Replica.AppliedIndex, h.leader.Replica.CommitIndex)
 	}
 	return h.CheckCaughtUp(id)

@@ -50,3 +50,17 @@ func TestVoterIsNotRemovedForALessHealthyReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitForALearnerNamesAnUnsupportedFeatureVersion(t *testing.T) {
+	leader, learner := &adminapi.NodeStatus{}, &adminapi.NodeStatus{}
+	leader.Replica.FeatureVersion, leader.Replica.CommitIndex = raft.FeatureVersionCorrections, 9
+	health := shardHealth{leader: leader}
+	health.Members = []adminclient.MemberStatus{{ID: 7, Machine: "m4", Status: learner}}
+
+	learner.Replica.SupportedFeatureVersion = raft.FeatureVersionCorrections - 1
+	require.ErrorIs(t, health.checkMember(7, 9), raft.ErrFeatureVersion)
+	require.ErrorContains(t, health.checkMember(7, 9), "upgrade machine m4")
+
+	learner.Replica.SupportedFeatureVersion = raft.FeatureVersionCorrections
+	require.ErrorContains(t, health.checkMember(7, 9), "node 7 is catching up")
+}
