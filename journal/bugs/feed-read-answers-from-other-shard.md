@@ -7,3 +7,5 @@ The target queued the read for its slot without checking the stream's name.
 The number in the key selects the shard before the read is queued, whichever shard has the slot.
 
 Tests: `TestExportsStreamsAndRestoresDuringMoves`.
+
+A model tester of the core later got `FEEDHISTORY` with another shard's end in a cluster of both releases. With one reader at each node of the target through 36 moves, and each node as its leader in turn, the node of 0.4.0 gave that reply 6 times, and the two of this release never. That release cannot be changed.

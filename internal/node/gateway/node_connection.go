@@ -88,7 +88,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 	if c.isClosed {
 		return nil
 	}
-	c.socket, c.handshakeCount = socket, 3
+	c.socket, c.handshakeCount = socket, 4
 	if login.TLS != nil {
 		socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))
 	}
@@ -99,8 +99,9 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 	socket.InputLimit, socket.ReadsAfterRemoteClose = resp.MaxReplySize, true
 	c.SendCommand(helloCommand, "3")
 	c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
-	if c.isSerial = c.shard.isFull(); !c.isSerial {
-		c.handshakeCount++
+	if c.isSerial = c.shard.isFull(); c.isSerial {
+		c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", server.SerialGatewayName)
+	} else {
 		c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", server.PipeliningGatewayName)
 	}
 	c.SendCommand(routing.ListIdentityArguments()...)

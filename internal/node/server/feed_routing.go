@@ -134,7 +134,7 @@ func (n *nodeSession) routeFeedRead(request *DataRequest, isConfirmed bool) erro
 	needsConfirmation := !isConfirmed && (isAbsent || shard == s.self.shard && !hasSlots)
 	switch {
 	case needsConfirmation && n.isGateway: // The wait would delay all clients that share the connection.
-		return codedError(fmt.Sprintf("ASK %d %s", request.Slot, s.self.address))
+		return n.redirectFeedRead(request, s.self.address)
 	case needsConfirmation:
 		n.postponeFeedRead(request)
 	case isAbsent:
@@ -149,9 +149,17 @@ func (n *nodeSession) routeFeedRead(request *DataRequest, isConfirmed bool) erro
 		s.sessions.Counters.Redirects++
 		return codedError(fmt.Sprintf("MOVED %d %s", request.Slot, s.chooseMaster(shard).address))
 	default:
-		return codedError(fmt.Sprintf("ASK %d %s", request.Slot, s.chooseMaster(shard).address))
+		return n.redirectFeedRead(request, s.chooseMaster(shard).address)
 	}
 	return nil
+}
+
+// redirectFeedRead returns ASK, or to a gateway that cannot follow it the error of its release, after which a client calls FEEDS again.
+func (n *nodeSession) redirectFeedRead(request *DataRequest, address string) error {
+	if n.isOutdatedGateway {
+		return codedError(fmt.Sprintf("%s key %s is not a current stream key: FEEDS lists the stream keys", feedstream.CodeStream, quoteArgument(request.Keys[0])))
+	}
+	return codedError(fmt.Sprintf("ASK %d %s", request.Slot, address))
 }
 
 func (s *NodeServer) getFeedExecution() *session.Command {

@@ -13,6 +13,9 @@ const gatewayName = "leasekv-gateway"
 // PipeliningGatewayName follows the name leasekv-gateway, which a node of 0.4.0 keeps.
 const PipeliningGatewayName = "leasekv-gateway-pipelining"
 
+// SerialGatewayName replaces PipeliningGatewayName on a connection with one write in flight. A gateway of 0.4.0 sends neither.
+const SerialGatewayName = "leasekv-gateway-serial"
+
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
 	"node-redis":          {ResendsSeparately: true, RoutesMultiSeparately: true},
@@ -21,6 +24,7 @@ var libraries = map[string]session.Library{
 	"redis-py":            {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
 	"ioredis":             {DemotesMasterLate: true, RoutesMultiSeparately: true},
 	gatewayName:           {ResendsUncertainWrites: true},
+	SerialGatewayName:     {ResendsUncertainWrites: true},
 	PipeliningGatewayName: {ResendsUncertainWrites: true, ResendsLostPipelines: true},
 	"jedis":               {ResumesWrites: true, RoutesMultiSeparately: true},
 	"se.redis":            {ResumesWrites: true, RoutesMultiSeparately: true},
@@ -60,7 +64,7 @@ func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, er
 		c.setLibrary(otherLibrary, evidenceVersion)
 	case isKnown:
 		if c.node != nil {
-			c.node.isGateway = strings.HasPrefix(name, gatewayName)
+			c.node.isGateway, c.node.isOutdatedGateway = strings.HasPrefix(name, gatewayName), name == gatewayName
 		}
 		c.setLibrary(library, evidenceKnownName)
 	default:
