@@ -92,6 +92,8 @@ type gateway struct {
 	goroutines sync.WaitGroup
 	// foundCluster is closed once the backend has been sent its first slot map.
 	foundCluster chan struct{}
+	// confirmedUsers is closed once the workers have been sent confirmed users, or need none.
+	confirmedUsers chan struct{}
 	// cancelHandover makes the gateway accept no successor.
 	cancelHandover context.CancelFunc
 	cancelService  context.CancelFunc
@@ -105,7 +107,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	bootID, _ := vfs.ReadBootID() // An empty one matches that of every node.
-	g := &gateway{options: options, foundCluster: make(chan struct{})}
+	g := &gateway{options: options, foundCluster: make(chan struct{}), confirmedUsers: make(chan struct{})}
 	// The goroutines outlast ctx, because draining needs them.
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer g.waitForRelays(ctx)
@@ -128,15 +130,25 @@ func Run(ctx context.Context, options Options) error {
 			g.postToWorkers(func(w *worker) { w.backend.visitRouters(func(_ int, router *router) { router.RetireConnections() }) })
 		})
 	})
-	if store := options.Security; store != nil {
+	if store := options.Security; store == nil {
+		close(g.confirmedUsers)
+	} else {
+		closeConfirmedUsers := sync.OnceFunc(func() { close(g.confirmedUsers) })
+		reportConfirmation := func() {
+			if !store.GetState().Status.AreUsersUnconfirmed {
+				closeConfirmedUsers()
+			}
+		}
 		applySecurity := func(w *worker) { w.server.SetSecurity(store.GetState()) }
 		for _, w := range g.workers {
 			applySecurity(w)
 		}
+		reportConfirmation()
 		g.goroutines.Go(func() {
 			store.WatchFiles(runContext, options.Logger, func() {
 				g.postToWorkers(applySecurity)
 				g.loop.Post(g.updateServiceCertificates)
+				reportConfirmation()
 			})
 		})
 	}
@@ -150,7 +162,7 @@ func Run(ctx context.Context, options Options) error {
 	if options.OnReady != nil {
 		address := g.listener.GetAddress()
 		g.goroutines.Go(func() {
-			if g.waitForCluster(runContext); runContext.Err() == nil {
+			if waitForReadiness(runContext, g.foundCluster); runContext.Err() == nil {
 				options.OnReady(address)
 			}
 		})

@@ -22,7 +22,7 @@ import (
 const (
 	// handoverTimeout bounds the wait for a successor's request, and for its last reads.
 	handoverTimeout = 5 * time.Second
-	// maxDiscoveryDelay is how long a successor leaves the clients where they are while it has no slot map.
+	// maxDiscoveryDelay is how long a successor leaves the clients where they are while it has no slot map or no confirmed users.
 	maxDiscoveryDelay = 3 * time.Second
 )
 
@@ -55,11 +55,15 @@ func (g *gateway) openListener(ctx context.Context) error {
 	return nil
 }
 
-func (g *gateway) waitForCluster(ctx context.Context) {
-	select {
-	case <-g.foundCluster:
-	case <-time.After(maxDiscoveryDelay):
-	case <-ctx.Done():
+// waitForReadiness returns once all of conditions are closed, or after maxDiscoveryDelay.
+func waitForReadiness(ctx context.Context, conditions ...<-chan struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, maxDiscoveryDelay)
+	defer cancel()
+	for _, condition := range conditions {
+		select {
+		case <-condition:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -72,7 +76,7 @@ func (g *gateway) replacePredecessor(ctx context.Context, predecessor handoverCh
 			return err
 		}
 	}
-	g.waitForCluster(ctx)
+	waitForReadiness(ctx, g.foundCluster, g.confirmedUsers)
 	fd, err := predecessor.requestListener()
 	if err != nil {
 		return err
