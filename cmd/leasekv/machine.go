@@ -72,6 +72,8 @@ On SIGUSR2 it stops its nodes and executes the installed binary, while its gatew
 			ctx := cancelOnReload(command.Context())
 			err := supervisor.RunMachine(ctx, options, clusterFile, name)
 			if errors.Is(context.Cause(ctx), supervisor.ErrReload) && command.Context().Err() == nil {
+				// execve resets a handled signal to its default action, which would end the process until the new Go runtime has started.
+				signal.Ignore(syscall.SIGUSR2)
 				return supervisor.ExecuteSupervisor(options.Executable)
 			}
 			return err

@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -51,4 +52,25 @@ func TestMachineUnderNohupIgnoresSIGHUP(t *testing.T) {
 	d.startMachine("c")
 	d.runCommand("init")
 	waitUntilHealthy(t, d.client)
+}
+
+func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
+	d := newDeployment(t)
+	executable, script, marker := filepath.Join(d.directory, "leasekv"), filepath.Join(d.directory, "script"), filepath.Join(d.directory, "marker")
+	// A child process writes the executable, because a concurrent fork of this one could keep it open for writing.
+	installExecutable := func(source string) { require.NoError(t, exec.Command("install", source, executable).Run()) }
+	installExecutable(testcluster.GetBinary(t))
+	machine, err := supervisor.StartCommand(exec.Command(executable,
+		"machine", "--config", d.clusterFile, "--name", "a", "--identity-dir", t.TempDir(), "--data-dir", filepath.Join(d.directory, "a")))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = machine.Stop() })
+	require.NoError(t, machine.WaitUntilReady(testcluster.NewContext(t)))
+
+	// Like a new release before the start of its Go runtime, the script has no handler. It also ends the gateway that it inherits.
+	content := fmt.Sprintf("#!/bin/sh\nkill -USR2 $$\nkill -KILL $LEASEKV_INHERITED_CHILDREN\ntouch '%s'\n", marker)
+	require.NoError(t, os.WriteFile(script, []byte(content), 0o600))
+	installExecutable(script)
+	require.NoError(t, syscall.Kill(machine.GetProcessID(), syscall.SIGUSR2))
+	require.NoError(t, machine.WaitForExit(testcluster.NewContext(t)))
+	require.FileExists(t, marker)
 }
