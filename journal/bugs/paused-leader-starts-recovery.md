@@ -7,7 +7,7 @@ Of five voters, one was down and three rebooted with read-only identity director
 
 **Fix.** An append must arrive after the late answer. A leader checks its quorum deadline before it produces appends, also one of 0.3.0 or 0.4.0.
 
-**Test.** `TestUnprovedLogEndStartsNoRecoveryUntilAnAppendFollowsTheLateAnswer` fails without the fix.
+**Tests.** `TestUnprovedLogEndStartsNoRecoveryUntilAnAppendFollowsTheLateAnswer`, and the growing delay and pause of the simulator's `TestLateAppendsStartNoRecoveryOfAnUnprovedMajority`, fail without the fix.
 
 **Cost.** The recovery can begin one heartbeat later.
 

@@ -32,6 +32,25 @@ func TestLateAppendsStartNoRecoveryOfAnUnprovedMajority(t *testing.T) {
 			}
 			c.runFor(maxDelay)
 		},
+		// The answers of the resumed leader queue behind its appends, and a narrow link separates them from its release.
+		"growing delay and pause": func(leader *node, _ time.Duration) {
+			c, maxDelay := leader.cluster, leader.cluster.scaleTimeout(3)+leader.cluster.settings.RequestTimeout
+			changeLinks := func(change func(*link)) {
+				c.forEachLink(func(from, _ *node, route *link) {
+					if from == leader {
+						change(route)
+					}
+				})
+			}
+			for delay := time.Duration(0); delay < maxDelay; delay += c.scaleTimeout(0.25) {
+				changeLinks(func(route *link) { route.delay, route.delayedUntil = delay, c.now+c.scaleTimeout(0.1) })
+				c.runFor(c.scaleTimeout(0.02))
+			}
+			changeLinks(func(route *link) { route.byteDuration, route.maxQueueDelay = 100*time.Microsecond, maxDelay })
+			leader.pauseFor(maxDelay - c.scaleTimeout(0.25))
+			c.runFor(2 * maxDelay)
+			changeLinks(func(route *link) { route.byteDuration = 0 })
+		},
 	} {
 		scenario := func(c *cluster) {
 			leader := c.findLeader()
