@@ -39,6 +39,9 @@ const (
 	feedPageLimit = "100000"
 )
 
+// errFeedAtGateway is permanent, because the slot map of a gateway has a single shard.
+var errFeedAtGateway = fmt.Errorf("%w: Options.Addresses names a gateway, but the feed needs the addresses of nodes", ErrInvalidArgument)
+
 // FeedCheckpoint maps the number of each shard to the cursor after its last processed record. A missing shard
 // is read from FeedBeginning, which is right for one that was added later.
 type FeedCheckpoint map[int]string
@@ -158,7 +161,7 @@ func (c *Client) executeFeedCommand(ctx context.Context, shardNumber int, argume
 
 // FollowFeed iterates over the changes of the whole cluster after checkpoint, which it copies. The records of a shard arrive in order
 // and without gaps, as do those of a key that moves between shards. An idle shard yields an empty batch twice a second. It waits
-// for unavailable shards. The iteration ends with an error, such as that of ctx, ErrFeedTrimmed or ErrFeedHistory.
+// for unavailable shards. The iteration ends with an error, such as that of ctx, ErrFeedTrimmed, ErrFeedHistory or ErrAuthentication.
 func (c *Client) FollowFeed(ctx context.Context, checkpoint FeedCheckpoint) iter.Seq2[FeedBatch, error] {
 	return c.followFeed(ctx, maps.Clone(checkpoint))
 }
@@ -277,11 +280,15 @@ func isFeedUnavailable(err error) bool {
 		return strings.Contains(refusal.Message, "feature version") || strings.Contains(refusal.Message, "unknown command") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
 	}
 	// A reply above resp.MaxReplySize fails each retry. ErrRetryTimeout has its last failure only as text.
-	return !errors.Is(err, ErrClosed) && !strings.Contains(err.Error(), resp.ErrProtocol.Error())
+	// ErrAuthentication arrives only after the retries of Options.RetryTimeout.
+	return !errors.Is(err, ErrClosed) && !errors.Is(err, ErrAuthentication) && !errors.Is(err, errFeedAtGateway) && !strings.Contains(err.Error(), resp.ErrProtocol.Error())
 }
 
 // readPage uses the shard's router if it has one.
 func (r *feedReader) readPage(ctx context.Context, cursor string) (Reply, error) {
+	if !r.client.tracker.HasClusterID() {
+		return Reply{}, errFeedAtGateway
+	}
 	listArguments := func(tag string) []string {
 		return []string{"FEEDREAD", feedstream.FormatKey(r.client.tracker.GetIncarnation(), r.shardNumber, tag), cursor, feedPageLimit, r.format}
 	}

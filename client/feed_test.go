@@ -32,3 +32,15 @@ func TestFeedFailsIfTheNodesOmitAShardBelowTheHighest(t *testing.T) {
 		require.ErrorContains(t, err, "shard 1 owns no slot")
 	}
 }
+
+func TestFeedEndsIfItsUserIsRefused(t *testing.T) {
+	node := startMockCluster(t, 1, 1)[0][0]
+	client := dialMock(t, node, Options{RetryTimeout: 250 * time.Millisecond, GetCredentials: func() (Credentials, error) { return Credentials{Secret: "secret"}, nil }})
+	node.setScript(scriptCommand("AUTH", "-WRONGPASS invalid secret\r\n"))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for _, err := range client.FollowFeed(ctx, nil) {
+		require.ErrorIs(t, err, ErrAuthentication)
+	}
+	require.NoError(t, ctx.Err())
+}

@@ -82,8 +82,12 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 			searchingCount++
 		}
 	}
+	upstream := ""
+	if b.tracker != nil {
+		upstream = b.tracker.DescribeUpstream()
+	}
 	return []server.InfoSection{
-		{Title: "Replication", Fields: []server.InfoField{{"connected_slaves", 0}}},
+		{Title: "Replication", Fields: []server.InfoField{{"connected_slaves", 0}, {routing.UpstreamField, upstream}}},
 		{Title: "Gateway", Fields: []server.InfoField{
 			{"shard_count", len(b.shards)}, {"shards_without_leader", searchingCount}, {"node_addresses", b.formatNodeAddresses()},
 			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},

@@ -72,6 +72,12 @@ func (t *Tracker) VerifyIdentity(node routing.Identity, shard int) error {
 // GetIncarnation returns the incarnation of the tracker's cluster, or "" if it has seen only empty nodes.
 func (t *Tracker) GetIncarnation() string { return t.verifier.GetIncarnation() }
 
+// HasClusterID reports whether the tracker's servers state a cluster ID of their own, as nodes do and gateways do not.
+func (t *Tracker) HasClusterID() bool { return t.verifier.HasClusterID() }
+
+// DescribeUpstream is routing.IdentityVerifier.DescribeUpstream.
+func (t *Tracker) DescribeUpstream() string { return t.verifier.DescribeUpstream() }
+
 // RequestRefresh asks for a new slot map, without blocking.
 func (t *Tracker) RequestRefresh() {
 	select {

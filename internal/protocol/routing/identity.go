@@ -41,6 +41,8 @@ type Identity struct {
 	epoch uint64
 	// clockMilliseconds is a reading of the clock of CLIENT DEADLINE, or 0 if the node lacks that command.
 	clockMilliseconds int64
+	// upstream is the identity of a gateway's cluster. It is nil for a node, and for a gateway of release 0.4.0.
+	upstream *Identity
 }
 
 // ListIdentityArguments returns the command whose reply ParseIdentity decodes.
@@ -67,6 +69,11 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 	identity.epoch = term / epochSpan
 	if identity.clockMilliseconds, err = strconv.ParseInt(cmp.Or(fields["clock_ms"], "0"), 10, 64); err != nil {
 		return Identity{}, fmt.Errorf("clock_ms in INFO: %w", err)
+	}
+	if text, isGateway := fields[UpstreamField]; isGateway {
+		if identity.upstream, err = parseUpstream(text); err != nil {
+			return Identity{}, fmt.Errorf("%s in INFO: %w", UpstreamField, err)
+		}
 	}
 	return identity, nil
 }
@@ -97,6 +104,8 @@ type IdentityVerifier struct {
 	origins []string
 	// restoreEpochs holds the newest epoch of the accepted nodes that held a backup.
 	restoreEpochs map[restoredShard]uint64
+	// upstream verifies the cluster behind gateways. It is nil until one has stated that.
+	upstream *IdentityVerifier
 }
 
 type restoredShard struct {
@@ -152,7 +161,10 @@ func (v *IdentityVerifier) VerifyIdentity(node Identity, shard int) error {
 	case shard != AnyShard && node.clusterID != "" && node.shard != strconv.Itoa(shard):
 		return fmt.Errorf("%w: shard %s differs from %d", ErrWrongNode, node.shard, shard)
 	case node.origin != "":
-		return v.verifyOrigin(node)
+		if err := v.verifyOrigin(node); err != nil {
+			return err
+		}
+		return v.verifyUpstream(node.upstream)
 	case shard != AnyShard || len(v.origins) > 0:
 		// The connection would outlast an init that gives the node another origin.
 		return errors.New("the node has not joined a cluster yet")
@@ -181,6 +193,9 @@ func (v *IdentityVerifier) verifyOrigin(node Identity) error {
 func (v *IdentityVerifier) FollowRestore(shards [][]Identity) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.upstream != nil {
+		return v.upstream.FollowRestore(listUpstreams(shards))
+	}
 	var restoredOrigin string
 	for _, members := range shards {
 		if origin := v.findRestoredMajority(members); origin != "" {

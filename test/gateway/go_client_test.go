@@ -1,0 +1,42 @@
+package gateway_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+)
+
+func TestGoClientOfAGatewayRefusesTheFeedAndAnotherCluster(t *testing.T) {
+	t.Parallel()
+	intended, foreign := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
+	current, ctx := startGateway(t, intended), testcluster.NewContext(t)
+	dialServer(t, current.address).runScript("SET card 100 => OK")
+	store, err := client.Dial(ctx, client.Options{Addresses: []string{current.address}, RetryTimeout: 3 * time.Second})
+	require.NoError(t, err)
+	defer store.Close()
+	testcluster.WaitUntil(t, func() error {
+		_, err := store.DebitWithID(ctx, "card", 10, "swipe")
+		return err
+	})
+	for _, err := range store.FollowFeed(ctx, nil) {
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+	}
+
+	current.Kill()
+	startGateway(t, foreign, "--listen", current.address)
+	testcluster.WaitUntil(t, func() error {
+		err := store.Set(ctx, "card", []byte("1"))
+		require.Error(t, err)
+		if !errors.Is(err, client.ErrWrongNode) {
+			return fmt.Errorf("expected ErrWrongNode: %w", err)
+		}
+		return nil
+	})
+	dialServer(t, foreign.GetAddresses()[0]).runScript("DBSIZE => 0")
+}
