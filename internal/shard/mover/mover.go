@@ -19,11 +19,14 @@ const (
 	defaultStepSize = 16 << 10
 	// retryDelay follows a round without progress.
 	retryDelay = 5 * time.Millisecond
+	// maxSourceStall bounds a stall of the source's log time during an import. Twice that is below any retention with its margin.
+	maxSourceStall = 30 * time.Second
 )
 
 // The causes of a cancellation, besides the argument of Cancel, replica.ErrImportTooLarge and kv.ErrFeedTrimmed.
 var (
 	ErrStalled    = errors.New("the move has made no progress")
+	errTimeOffset = errors.New("a stall of the source's log time would postpone the expiry of only some records")
 	ErrSuperseded = errors.New("a shard has ended the plan, or has begun a later plan or epoch")
 )
 
@@ -85,7 +88,11 @@ type Mover struct {
 	progress     progress
 	progressTime clock.Instant
 	hasStarted   bool
-	cause        error
+	// openingOffset, if hasOpeningOffset, is the first kv.Move.TimeOffset in a status. Both shards last answered at statusTime.
+	openingOffset    raft.LogTime
+	hasOpeningOffset bool
+	statusTime       clock.Instant
+	cause            error
 }
 
 // New returns an error if no shard would accept the plan.
@@ -121,6 +128,7 @@ func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Dura
 		return outcome, 0, nil
 	}
 	m.checkProgress(now, &source, &target)
+	m.checkTimeOffset(now, &target)
 	delay, err = m.proposeNextStep(&source, &target)
 	if errors.Is(err, replica.ErrImportTooLarge) || errors.Is(err, kv.ErrFeedTrimmed) {
 		m.Cancel(err)
@@ -164,6 +172,21 @@ func (m *Mover) checkProgress(now clock.Instant, source, target *Status) {
 	}
 }
 
+// checkTimeOffset cancels the move if later effects have, or may get, a much higher offset than the copied records.
+// A hold would then outlast its raises. The target learns of a stall only with an effect, which may be in the remainder.
+func (m *Mover) checkTimeOffset(now clock.Instant, target *Status) {
+	if !target.GetPhase(m.options.ID).IsImport() {
+		return
+	}
+	if !m.hasOpeningOffset {
+		m.openingOffset, m.hasOpeningOffset, m.statusTime = target.Move.TimeOffset, true, now
+	}
+	if stall := max(time.Duration(target.Move.TimeOffset-m.openingOffset), now.Sub(m.statusTime)); stall > maxSourceStall {
+		m.Cancel(fmt.Errorf("%w by up to %v", errTimeOffset, stall.Round(time.Second)))
+	}
+	m.statusTime = now
+}
+
 func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, err error) {
 	plan := &m.options.Plan
 	isFollowing := target.GetPhase(plan.ID) == kv.PhaseFollowing
@@ -180,6 +203,9 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 		return retryDelay, nil
 	case phase == kv.PhaseIdle:
 		return m.proposeToSource(kv.MoveStep{Kind: kv.StepBegin, Slots: plan.Slots, Target: kv.MoveTarget{Shard: plan.TargetShard, Epoch: plan.TargetEpoch}})
+	case isFollowing && target.Move.ExportID != m.options.ExportID && defect.Move != defect.ExportsMixed:
+		// Only the mover that has opened the import knows its first offset. The others wait for it until StallTimeout.
+		return retryDelay, nil
 	case isFollowing:
 		return m.followEffects()
 	}
