@@ -6,6 +6,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
@@ -18,13 +19,15 @@ func (s *NodeServer) newReportingReads() map[string]*session.Command {
 }
 
 // addSlotReport states the slots that the reply covers, for routing.SplitSlotReport. A shard without a slot table
-// also states them, because the client's slot map may precede a restore into another number of shards.
+// also states them from raft.FeatureVersionCorrections on, because the client's slot map may precede a restore into another number of shards.
 func (s *NodeServer) addSlotReport(read readFunc) readFunc {
 	return func(output []byte, state *kv.State, r *session.Request) []byte {
 		label, slots, start := routing.InitialSlotsLabel, s.slots, len(output)
 		if state.HasSlotTable() {
 			status := state.GetSlotStatus()
 			label, slots = routing.SlotTableLabel, status.ListSlots(kv.SlotServed)
+		} else if s.replica.GetFeatureVersion() < raft.FeatureVersionCorrections {
+			return read(output, state, r)
 		}
 		output = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(output, 3), label), slots.String())
 		replyStart := len(output)
