@@ -143,7 +143,8 @@ func (e exporter) getPath(shard int, extension string) string {
 func (e exporter) exportShard(ctx context.Context, shard int, mayResume bool) (part Summary, err error) {
 	clusterID, summaryPath := e.clusterID, e.getPath(shard, "json")
 	if mayResume {
-		if err := migrate.LoadState(summaryPath, &part); err != nil || part.ClusterID == clusterID {
+		// A part of release 0.4.0 or of an archive has no SlotRuns, so its rows may repeat those of another part.
+		if err := migrate.LoadState(summaryPath, &part); err != nil || part.ClusterID == clusterID && len(part.SlotRuns) > 0 {
 			return part, err
 		}
 	}
