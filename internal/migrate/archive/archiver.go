@@ -187,10 +187,11 @@ func (a *Archiver) followShard(ctx context.Context, shard int) error {
 			return nil //nolint:nilerr // The end of ctx is no failure.
 		case errors.Is(err, errOtherIncarnation):
 			return err
-		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory) || errors.Is(err, errNewEpoch):
+		case errors.Is(err, client.ErrFeedTrimmed) || errors.Is(err, client.ErrFeedHistory) || errors.Is(err, errNewHistory) ||
+			errors.Is(err, errNewEpoch) && !errors.Is(err, errEpochAfterAbsence):
 			a.Logger.Warn("the archive has a gap until the next base backup of the shard", "shard", shard, "cause", err)
 			fallthrough
-		case errors.Is(err, errNewShard):
+		case errors.Is(err, errNewShard) || errors.Is(err, errEpochAfterAbsence):
 			for !a.writer.endChain(shard, err) && ctx.Err() == nil {
 				clock.SleepUntilDone(ctx, pollInterval)
 			}

@@ -34,6 +34,8 @@ var (
 	errNewShard    = errors.New("a new shard has the number of a retired one")
 	errBufferFull  = errors.New("the buffer of the next segment is full")
 	errOtherWriter = errors.New("another process writes to this archive")
+	// errEpochAfterAbsence means no gap, because the last read found the shard retired or starting, and so without slots.
+	errEpochAfterAbsence = fmt.Errorf("the shard was absent: %w", errNewEpoch)
 	// errOtherIncarnation ends the archiver, because a client follows a full restore.
 	errOtherIncarnation = errors.New("restart the command with a new location")
 )
@@ -54,6 +56,8 @@ type writer struct {
 	storedTimes map[int]Time
 	// lastLostSegment is the highest number that the store is known to have lost.
 	lastLostSegment uint64
+	// lastGapSegment is the last in which a base may have ended a gap. Slots that left its shard in that gap need a base of their target.
+	lastGapSegment uint64
 	// segmentTime is that of the last segment, and clockStepSegment the last before which the clock went back.
 	segmentTime      Time
 	clockStepSegment uint64
@@ -110,7 +114,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 	case last.isEncrypted != (len(a.Recipients) > 0):
 		return nil, fmt.Errorf("encryption cannot be turned on or off in an existing archive (encrypted: %t): check --recipients-file, or use a new location", last.isEncrypted)
 	}
-	w.segmentTime = last.time
+	w.segmentTime, w.lastGapSegment = last.time, w.lastSegment+1
 	for _, stored := range last.sections {
 		w.pending[stored.shard] = stored.newSuccessor()
 		if id, hasBase := w.lastBases[stored.shard]; hasBase {
@@ -210,6 +214,9 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 		}
 		return errNewHistory
 	case pending.epochKey != 0 && batch.Raw.EpochKey != 0 && pending.epochKey != batch.Raw.EpochKey:
+		if pending.absentTime > pending.completeTime {
+			return errEpochAfterAbsence
+		}
 		return errNewEpoch
 	}
 	pending.epochKey = cmp.Or(batch.Raw.EpochKey, pending.epochKey)
@@ -313,7 +320,9 @@ func (w *writer) storeSegment(ctx context.Context, s *encodedSegment) error {
 func (w *writer) updateStoredTimes(sections []section) {
 	for _, stored := range sections {
 		completeTime := max(stored.completeTime, stored.absentTime)
-		if base := w.lastBases[stored.shard]; base.chainID == stored.chainID && base.time <= completeTime && !w.isOutdated(base) {
+		base := w.lastBases[stored.shard]
+		mayLackSlots := base.firstSegment <= w.lastGapSegment && w.baseCounts[stored.shard] < stored.arrivalNumber && stored.end != w.baseEnds[stored.shard]
+		if base.chainID == stored.chainID && base.time <= completeTime && !w.isOutdated(base) && !mayLackSlots {
 			w.storedTimes[stored.shard] = completeTime
 		}
 	}

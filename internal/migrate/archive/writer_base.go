@@ -34,6 +34,9 @@ func (w *writer) planBase(shard int, minTime Time) (id baseID, isDue bool) {
 func (w *writer) recordBase(id baseID, recordCount uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if last := w.lastBases[id.shard]; last.chainID != id.chainID || w.isOutdated(last) {
+		w.lastGapSegment = w.lastSegment + 1
+	}
 	w.lastBases[id.shard], w.baseCounts[id.shard] = id, recordCount
 	w.baseEnds[id.shard] = w.plannedEnds[id.shard]
 	delete(w.plannedSegments, id.shard)
