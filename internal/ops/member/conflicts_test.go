@@ -172,3 +172,28 @@ func TestPlanIsOutdatedByAnotherShardCount(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainAcceptsAListedMachineWithoutNodes(t *testing.T) {
+	p := newPlanTester(t, topology.Plan{ShardCount: 1, ReplicaCount: 3})
+	p.document.AddMachines(topology.NewLocalMachines(4))
+	for _, isDrained := range []bool{true, false} {
+		require.NoError(t, p.submitCommand(func(plan *Plan) error { return plan.DrainMachine("m4", isDrained) }))
+		require.Empty(t, p.document.Plans)
+	}
+	require.ErrorContains(t, NewPlan(p.cluster).DrainMachine("m9", true), `machine "m9" has no nodes`)
+}
+
+func TestRepeatedCommandFollowsOnlyAPlanThatIsNotDeferred(t *testing.T) {
+	for isDeferred, expectedID := range map[bool]uint64{false: 1, true: 2} {
+		p := newPlanTester(t, topology.Plan{ShardCount: 1, ReplicaCount: 3})
+		stored := configuration.Plan{Kind: configuration.KindMembers, Command: "member add --shard=0 m4"}
+		p.document.AddPlan(stored).IsDeferred = isDeferred
+		plan := NewPlan(p.cluster)
+		require.NoError(t, plan.AddNode(0, topology.NewLocalMachines(4)[3]))
+		steps, err := plan.listSteps()
+		require.NoError(t, err)
+		actualIDs, err := plan.addToDocument(p.document, steps, stored)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{expectedID}, actualIDs)
+	}
+}

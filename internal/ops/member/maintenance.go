@@ -42,7 +42,7 @@ func (o *Operator) waitForRemainingVoters(ctx context.Context, drained topology.
 
 // UndoDrain waits until the nodes of the named machine have caught up, and gives it leaders again.
 func (o *Operator) UndoDrain(ctx context.Context, name string) error {
-	nodes, err := o.GetCluster().FindMachineNodes(name)
+	nodes, err := findDrainedNodes(o.GetCluster(), name)
 	if err != nil {
 		return err
 	}

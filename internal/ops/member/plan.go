@@ -241,11 +241,19 @@ func (p *Plan) findNode(id raft.NodeID) (topology.Node, error) {
 // DrainMachine sets whether the nodes of the named machine are drained.
 func (p *Plan) DrainMachine(name string, isDrained bool) error {
 	p.drainedMachine, p.isDrained = name, isDrained
-	nodes, err := p.cluster.FindMachineNodes(name)
+	nodes, err := findDrainedNodes(p.cluster, name)
 	for _, node := range nodes {
 		p.targets[node.Shard].FindNode(node.ID).IsDrained = isDrained
 	}
 	return err
+}
+
+// findDrainedNodes accepts a machine without nodes if cluster lists it, because an upgrade drains every machine.
+func findDrainedNodes(cluster *topology.Cluster, name string) ([]topology.Node, error) {
+	if _, isListed := cluster.FindMachine(name); isListed {
+		return cluster.GetMachineNodes(name), nil
+	}
+	return cluster.FindMachineNodes(name)
 }
 
 // hasShard includes the nodes that the plan removes, because they exist until their replacements vote.

@@ -20,10 +20,11 @@ func (p *Plan) reserveResources(document *configuration.Document) {
 	}
 }
 
-// findRepeatedPlan returns the running plan that command has made, or nil.
+// findRepeatedPlan returns the running plan that command has made, or nil. It ignores a deferred plan,
+// because that has finished its shards, and other plans may have changed them since.
 func findRepeatedPlan(document *configuration.Document, command string) *configuration.Plan {
 	for _, plan := range document.ListRunningPlans() {
-		if plan.Command == command && command != "" && !plan.IsCancelled {
+		if plan.Command == command && command != "" && !plan.IsCancelled && !plan.IsDeferred {
 			return plan
 		}
 	}
