@@ -45,7 +45,7 @@ func (r *importRun) loadUnidentifiedStates(ctx context.Context, inventory Invent
 	for _, path := range slices.Sorted(maps.Keys(states)) {
 		isPossibleMatch := hasStoredKey
 		if state := states[path]; isFile && state.Next != (Position{}) {
-			isPossibleMatch = batchEnds[state.Next] && (hasStoredKey || precedesRun(state))
+			isPossibleMatch = batchEnds[state.Next]
 		}
 		if isPossibleMatch {
 			r.result.StatePaths, r.result.HasUnidentifiedState = append(r.result.StatePaths, path), true

@@ -13,8 +13,9 @@ A state file of 0.4.0 holds only a position, and its name cannot be computed onc
 For a CSV file, that needs a restored cluster, and a position at which one of its batches ends. For Redis, or without a position, it needs a key of the source in the cluster.
 
 A checker found that this failed every later CSV file with the same line count in a restored cluster, and every Redis that shares one key with the cluster.
-A CSV file that was modified after the import of 0.4.0 began now also needs a key in the cluster. A single server that has been a primary since then would have given the file its name, so it needs a restored cluster.
-The mistake remains for a source that shares a key and has restarted, is a cluster or precedes Redis 7, and after a `restore` for a CSV file with the same line count that shares a key or is older.
+A single server that has been a primary since the import of 0.4.0 began would have given the file its name, so it needs a restored cluster.
+We also exempted a CSV file that is newer than that import and shares no key, and undid that: a copy of the imported file is newer too, and recreated its keys.
+The mistake remains for a source that shares a key and has restarted, is a cluster or precedes Redis 7, and after a `restore` for a CSV file with the same line count.
 
 **Cost.** A state file of 0.4.0 can be mistaken for that of another import, which then needs the flag, and it costs each new import from Redis or into a restored cluster one more read.
 After a kill, the same command usually exits with 1 and needs the flag. After a `restore`, the state file must be deleted. Each batch takes a second write of the state file.
@@ -31,7 +32,7 @@ Scripts also need feature version 4 and may change only 1 MiB, so imports during
 **Open.** Within one run, a write with a lost reply is resent, and recreates a key that was deleted between the attempts. A write that never executed and one whose key was deleted leave the same keys and the same error.
 So the importer must either store something with each write, as both rejected fixes do, or not resend, and then every failover fails the import.
 
-A state file of 0.4.0 is ignored if the cluster has no key of a restarted Redis, or of a CSV file whose import had recorded no batch, or that has a later modification time, as a copy does.
+A state file of 0.4.0 is ignored if the cluster has no key of a restarted Redis, or of a CSV file whose import had recorded no batch.
 The files and the keys are then those of a first import from another source, which must succeed.
 
 **Test.** `TestNoRepeatRecreatesADeletedKey`, `TestFailedSourceLeavesNoUncertainKey`, `TestKeyThatTheSourceRepeatsIsNotRecreated`, `TestStateOfRelease040IsNotOfAServerThatWasRunning` and `TestStateOfRelease040AppliesAfterARestore`. The two tests that kill an import now pass the flag, with the same assertions.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -156,18 +155,16 @@ func TestStateOfRelease040AppliesAfterARestore(t *testing.T) {
 	const formerIncarnation = 1
 	cluster := startFixture(t, testcluster.Options{ReplicaCount: 1})
 	for index, variant := range []struct {
-		name                                         string
-		lastLine                                     int
-		isRestored, hasKey, isNewer, isPossibleMatch bool
+		name                                string
+		lastLine                            int
+		isRestored, hasKey, isPossibleMatch bool
 	}{
-		{"complete", 2, true, true, false, true},
-		{"complete,copied", 2, true, true, true, true},
-		{"complete,all-keys-deleted", 2, true, false, false, true},
-		{"interrupted", 0, true, true, true, true},
-		{"other-file", 3, true, true, false, false},
-		{"other-file,same-line-count", 2, true, false, true, false},
-		{"other-interrupted-file", 0, true, false, false, false},
-		{"not-restored", 2, false, true, false, false},
+		{"complete", 2, true, true, true},
+		{"complete,all-keys-deleted", 2, true, false, true},
+		{"interrupted", 0, true, true, true},
+		{"other-file", 3, true, true, false},
+		{"other-interrupted-file", 0, true, false, false},
+		{"not-restored", 2, false, true, false},
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			r := repeatedImport{fixture: cluster.newSubtest(t), deletedKey: fmt.Sprint("deleted:", index), otherKey: fmt.Sprint("other:", index)}
@@ -178,9 +175,6 @@ func TestStateOfRelease040AppliesAfterARestore(t *testing.T) {
 				r.executeCommand("SET", r.otherKey, "100")
 			}
 			path := r.writeFile("cards.csv", r.content)
-			if !variant.isNewer {
-				require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
-			}
 			options := r.buildOptions(formerIncarnation + 1)
 			options.IsClusterRestored = func() (bool, error) { return variant.isRestored, nil }
 			for _, createsUncertain := range []bool{false, false, true} {

@@ -46,7 +46,6 @@ func (f *File) checkRecords(ctx context.Context, addProgress func(int), hashCoun
 	digest := sha256.New()
 	_, err = io.Copy(digest, f.newByteReader())
 	inventory.Identity, inventory.LegacyIdentities = f.options.formatIdentity(digest.Sum(nil), ""), f.options.listLegacyIdentities(digest.Sum(nil))
-	inventory.IdentityTime = f.info.ModTime()
 	return inventory, err
 }
 
