@@ -96,6 +96,34 @@ func TestMachinesThatHaveAllLostTheirIdentityFilesAdmitTheirUsers(t *testing.T) 
 	c.waitForReply("PONG", seeds[0], "later", "PING")
 }
 
+// Only the node directories return, so each machine starts with the document of the restore, and discards it.
+func TestMachinesAdmitTheirUsersAfterAReturnToTheNodeDirectoriesFromBeforeARestore(t *testing.T) {
+	c, seeds := startClusterWithUsers(t, "payments")
+	gatewayAddress, nodes := c.getGatewayAddress("m1"), c.getClient().GetCluster().Nodes
+	c.requireSuccess("backup", "--output", c.getPath("backup"))
+	swapNodeDirectories := func(savedSuffix, restoredSuffix string) {
+		c.stopMachines(firstMachines...)
+		for _, node := range nodes {
+			path := supervisor.Directory(c.getPath(node.Machine)).GetNodeDirectory(node.ID)
+			require.NoError(t, os.Rename(path, path+savedSuffix))
+			if restoredSuffix != "" {
+				require.NoError(t, os.Rename(path+restoredSuffix, path))
+			}
+		}
+		for _, name := range firstMachines {
+			testcluster.RequireSuccess(t, "machine", "reset", "--config", c.getPath("first/cluster.toml"), "--name", name, "--data-dir", c.getPath(name))
+		}
+		c.startMachines(firstMachines...)
+	}
+	swapNodeDirectories(".saved", "")
+	c.requireSuccess("restore", "--input", c.getPath("backup"))
+	c.waitForReply("OK", gatewayAddress, "payments", "SET", "card", "1")
+
+	swapNodeDirectories(".discarded", ".saved")
+	c.waitForReply("OK", gatewayAddress, "payments", "SET", "card", "2")
+	c.waitForReply("PONG", seeds[0], "payments", "PING")
+}
+
 func TestGatewayOfAMachineThatMayHaveLostItsNodesNeedsAMajority(t *testing.T) {
 	c, _ := startClusterWithUsers(t)
 	client := c.getClient()

@@ -46,11 +46,15 @@ func (s *supervisor) hasRestoreMarker(node topology.Node) bool {
 	return err == nil
 }
 
-// fetchMinimumUsersRevision requires a document. It returns configuration.UnknownUsersRevision while too few machines respond.
+// fetchMinimumUsersRevision returns configuration.UnknownUsersRevision while too few machines respond.
+// It returns 0 if the machine has discarded its document for an incarnation that has none.
 func (s *supervisor) fetchMinimumUsersRevision(ctx context.Context, cluster *topology.Cluster) uint64 {
 	client, _ := adminclient.NewMachineClient(cluster, s.machineName).WithDocument(s.document.Load()) // After an error it lacks the document.
 	if revision, isConfirmed := client.ConfirmUsersRevision(ctx); isConfirmed {
 		return revision
+	}
+	if s.document.Load() == nil && client.IsUnadopted(ctx) {
+		return 0
 	}
 	return configuration.UnknownUsersRevision
 }
