@@ -15,7 +15,7 @@ func TestKnownIssueBackupSucceedsWithoutEvidenceOfALostConfiguration(t *testing.
 	status, err := client.GetStatus(t.Context(), client.GetCluster().Nodes[0])
 	require.NoError(t, err)
 	c.removePath("configuration", firstMachines...)
-	c.removePath("history", firstMachines...)
+	c.removePath("history/group", firstMachines...)
 	for _, machine := range firstMachines {
 		path, err := identityfile.GetPath(status.Identity.File.GetDirectory(), client.GetCluster().ID, client.GetDocument().FormatGroupIdentityName(machine))
 		require.NoError(t, err)
