@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +22,8 @@ import (
 const (
 	// FeedBeginning precedes the first record. It fails with ErrFeedTrimmed once that is no longer retained.
 	FeedBeginning = "0-1"
-	// FeedOldest precedes the oldest retained record. FollowFeed skips a shard's records up to a slots-out whose slots-in is
-	// no longer retained. It waits for all shards, and first yields an empty batch with the position of each such cursor.
+	// FeedOldest precedes the oldest retained record. After a slot move, FollowFeed waits for all shards, and omits
+	// the records of a moved slot that precede trimmed ones of that slot in another shard. See FeedBatch.SkippedCount.
 	FeedOldest = "0"
 	// FeedEnd follows the newest record.
 	FeedEnd = "$"
@@ -55,8 +54,10 @@ func (c FeedCheckpoint) CountShards() int {
 type FeedBatch struct {
 	Shard   int
 	Entries []FeedEntry
-	// Cursor belongs in the checkpoint once Entries are processed.
+	// Cursor belongs in the checkpoint once Entries are processed. It also names the records that remain to be skipped.
 	Cursor string
+	// SkippedCount is the number of records that Entries omits, because their slot has moved and its next records precede the start.
+	SkippedCount int
 	// CompleteTime, unless zero, is a local time: every write of the shard that was acknowledged before it precedes Cursor.
 	CompleteTime time.Time
 	// Raw is set only by FollowRawShardFeed.
@@ -86,12 +87,12 @@ func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheck
 		checkpoint[number] = start
 	}
 	if start == FeedEnd {
-		starts, err := resolveFeedStarts(ctx, c.readFeedBatch, checkpoint, len(checkpoint))
+		starts, err := resolveFeedStarts(ctx, c.readFeedBatch, nil, checkpoint, len(checkpoint))
 		if err != nil {
 			return nil, err
 		}
 		for _, end := range starts {
-			checkpoint[end.shard] = end.cursor
+			checkpoint[end.shard] = end.filter.formatCursor(end.cursor)
 		}
 	}
 	return checkpoint, nil
@@ -181,17 +182,14 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 				return false
 			}
 		}
-		resolveStarts := sync.OnceValues(func() (feedStarts, error) { return c.resolveOldestCursors(ctx, checkpoint, sendBatch) })
+		starter := &feedStarter{checkpoint: checkpoint, read: c.readFeedBatch, readSlots: c.readSlotStatus, countShards: c.CountFeeds, send: sendBatch}
 		followShard := func(number int) {
-			reader := feedReader{client: c, shardNumber: number, format: "JSON"}
 			readers.Go(func() {
-				starts, err := resolveStarts()
-				cursor := cmp.Or(checkpoint[number], FeedBeginning)
-				if number < len(starts) {
-					cursor, reader.firstPage = starts[number].cursor, starts[number].page
-				}
+				start, err := starter.selectStart(ctx, number)
 				if err == nil {
-					err = reader.sendBatches(ctx, cursor, func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendBatch) })
+					reader := feedReader{client: c, shardNumber: number, format: "JSON", firstPage: start.page}
+					sendFiltered := func(batch FeedBatch) bool { return sendBatch(start.filter.filterBatch(batch)) }
+					err = reader.sendBatches(ctx, start.cursor, func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendFiltered) })
 				}
 				cancel(err)
 			})

@@ -9,12 +9,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // feedOrder requires a consistent checkpoint: if a slots-in precedes its shard's cursor, so does the slots-out. FeedOldest and FeedEnd
-// select a position in each shard separately, so this file advances the source of each such move past its slots-out.
+// select a position in each shard separately, so this file finds those positions and the slot events after them, for computeFilters.
 
 // batchReader returns the page of a shard after cursor. It waits while the shard is unavailable.
 type batchReader func(ctx context.Context, shard int, cursor string) (FeedBatch, error)
@@ -27,22 +32,59 @@ func (c *Client) readFeedBatch(ctx context.Context, shard int, cursor string) (b
 	return batch, err
 }
 
+// slotStatus is what a shard reports of its slots.
+type slotStatus struct {
+	// hasTable is false only if no slot has ever reached or left the shard.
+	hasTable bool
+	// servedSlots is empty if they are unknown, or without hasTable.
+	servedSlots slot.Set
+}
+
+// slotReader waits while the shard is unavailable.
+type slotReader func(ctx context.Context, shard int) (slotStatus, error)
+
+func (c *Client) readSlotStatus(ctx context.Context, shard int) (slotStatus, error) {
+	for {
+		current := c.layout.Load()
+		index, isFound := current.table.FindShardByNumber(shard)
+		if !isFound {
+			return slotStatus{hasTable: true}, nil
+		}
+		reply, err := readShard(ctx, current.shards[index], routing.Read, "DBSIZE")
+		switch {
+		case err == nil && !routing.HasSlotTable(reply):
+			return slotStatus{}, nil
+		case err == nil:
+			_, servedSlots := routing.SplitSlotReport(reply, nil)
+			return slotStatus{true, servedSlots}, nil
+		case !isFeedUnavailable(err): // The user's rules may deny DBSIZE. The feed's reads report every other failure.
+			return slotStatus{hasTable: current.table.HasMovedSlots()}, nil
+		case !clock.SleepUntilDone(ctx, feedReportInterval):
+			return slotStatus{}, ctx.Err()
+		}
+	}
+}
+
 // feedStart is the position at which a consumer begins to read one shard.
 type feedStart struct {
 	shard int
-	// requested is the caller's cursor. Only FeedOldest and FeedEnd may advance.
+	// requested is the caller's cursor. Only FeedOldest and FeedEnd may skip records.
 	requested, cursor string
+	filter            feedFilter
 	// page, unless nil, follows cursor. A busy shard trims its oldest records before they can be read again.
 	page *FeedBatch
 	// events holds the slot events up to scanCursor.
 	events     []slotEvent
 	scanCursor string
 	hasChanged bool
+	// servedSlots was read before the last scan.
+	servedSlots slot.Set
 }
 
 type slotEvent struct {
 	id, command string
 	moveID      int64
+	slots       slot.Set
 }
 
 // parseRecordCount returns the number of records up to a node's cursor.
@@ -106,7 +148,11 @@ func (s *feedStart) scanEvents(ctx context.Context, read batchReader) error {
 			if err != nil {
 				return err
 			}
-			s.events, s.hasChanged = append(s.events, slotEvent{entry.ID, record.Command, record.Amount}), true
+			slots, err := slot.ParseSet(record.Key)
+			if err != nil {
+				return fmt.Errorf("decode the slots of feed record %s: %w", entry.ID, err)
+			}
+			s.events, s.hasChanged = append(s.events, slotEvent{entry.ID, record.Command, record.Amount, slots}), true
 		}
 		if s.scanCursor = page.Cursor; !page.CompleteTime.IsZero() {
 			return nil
@@ -117,11 +163,19 @@ func (s *feedStart) scanEvents(ctx context.Context, read batchReader) error {
 // feedStarts is indexed by shard number.
 type feedStarts []*feedStart
 
-// resolveFeedStarts returns consistent positions for the first shardCount shards. It waits for all of them.
-func resolveFeedStarts(ctx context.Context, read batchReader, checkpoint FeedCheckpoint, shardCount int) (starts feedStarts, err error) {
-	for shard := range shardCount {
-		cursor := cmp.Or(checkpoint[shard], FeedBeginning)
-		starts = append(starts, &feedStart{shard: shard, requested: cursor, cursor: cursor, scanCursor: cursor})
+func newFeedStart(checkpoint FeedCheckpoint, shard int) (*feedStart, error) {
+	cursor, filter, err := parseFilteredCursor(cmp.Or(checkpoint[shard], FeedBeginning))
+	return &feedStart{shard: shard, requested: cursor, cursor: cursor, filter: filter, scanCursor: cursor}, err
+}
+
+// resolveFeedStarts returns the positions and filters of the first shardCount shards. It waits for all of them. readSlots may be nil.
+func resolveFeedStarts(ctx context.Context, read batchReader, readSlots slotReader, checkpoint FeedCheckpoint, shardCount int) (feedStarts, error) {
+	starts := make(feedStarts, shardCount)
+	var err error
+	for shard := range starts {
+		if starts[shard], err = newFeedStart(checkpoint, shard); err != nil {
+			return nil, err
+		}
 	}
 	visitStarts := func(visit func(*feedStart, context.Context, batchReader) error) error {
 		group, ctx := errgroup.WithContext(ctx)
@@ -136,7 +190,16 @@ func resolveFeedStarts(ctx context.Context, read batchReader, checkpoint FeedChe
 	}
 	// The shards are read at different times. A repeated scan without a new event proves that all events existed at one time.
 	for isRepeated := false; ; isRepeated = true {
-		if err := visitStarts((*feedStart).scanEvents); err != nil {
+		err := visitStarts(func(s *feedStart, ctx context.Context, read batchReader) error {
+			if readSlots != nil && isRepeated {
+				status, err := readSlots(ctx, s.shard)
+				if s.servedSlots = status.servedSlots; err != nil {
+					return err
+				}
+			}
+			return s.scanEvents(ctx, read)
+		})
+		if err != nil {
 			return nil, err
 		}
 		if !isRepeated || slices.ContainsFunc(starts, func(s *feedStart) bool { return s.hasChanged }) {
@@ -146,87 +209,85 @@ func resolveFeedStarts(ctx context.Context, read batchReader, checkpoint FeedChe
 			return nil, err
 		}
 		if !slices.ContainsFunc(starts, func(s *feedStart) bool { return parseRecordCount(s.cursor) > parseRecordCount(s.scanCursor) }) {
-			return starts, starts.advanceSources()
+			return starts, starts.computeFilters()
 		}
 	}
 }
 
-// advanceSources repeats until no cursor changes, because an advance can skip a further slots-in.
-func (starts feedStarts) advanceSources() error {
-	for hasAdvanced := true; hasAdvanced; {
-		hasAdvanced = false
-		for _, source := range starts {
-			advanceCursor := func(cursor string) {
-				if parseRecordCount(cursor) > parseRecordCount(source.cursor) {
-					source.cursor, source.page, hasAdvanced = cursor, nil, true
-				}
-			}
-			for _, event := range source.events {
-				if event.command != "slots-out" || source.isSkipped(event) || !starts.maySkipArrival(source, event.moveID) {
-					continue
-				}
-				if source.isFixed() {
-					return fmt.Errorf("%w: the cursor %s of shard %d precedes the slots-out %s, and the cursor %q of another shard may follow its slots-in: "+
-						"use %[5]q for both", ErrFeedTrimmed, source.cursor, source.shard, event.id, FeedOldest)
-				}
-				advanceCursor(event.id)
-			}
-			// A slots-reset names no source, so it follows the earlier records of every other shard.
-			if resetID := starts.findSkippedReset(source); resetID > 0 && !source.isFixed() {
-				if index := slices.IndexFunc(source.events, func(event slotEvent) bool { return event.moveID >= resetID }); index >= 0 {
-					advanceCursor(source.events[index].id)
-				} else {
-					advanceCursor(source.scanCursor)
-				}
-			}
-		}
-	}
-	return nil
+// feedStarter selects the start of each shard for one FollowFeed.
+type feedStarter struct {
+	checkpoint FeedCheckpoint
+	read       batchReader
+	readSlots  slotReader
+	// countShards and send belong to resolveAllShards.
+	countShards func(context.Context) (int, error)
+	send        func(FeedBatch) bool
+
+	// probes holds the result of probeShard, as a function that calls it once, by shard.
+	probes sync.Map
+	// once guards starts and err, which are the result of resolveAllShards.
+	once   sync.Once
+	starts feedStarts
+	err    error
 }
 
-// maySkipArrival reports whether the slots-in of moveID can precede the cursor of its shard. It can also be absent, during the move or after a restore.
-func (starts feedStarts) maySkipArrival(source *feedStart, moveID int64) (maySkip bool) {
-	for _, target := range starts {
-		if slices.ContainsFunc(target.events, func(e slotEvent) bool { return e.command == "slots-in" && e.moveID == moveID && !target.isSkipped(e) }) {
-			return false
-		}
-		if target == source || target.cursor == FeedBeginning || source.isFixed() && target.isFixed() {
-			continue
-		}
-		// The IDs in a shard's feed increase.
-		maySkip = maySkip || !slices.ContainsFunc(target.events, func(e slotEvent) bool { return e.moveID < moveID && !target.isSkipped(e) })
+// selectStart waits for the other shards only if the checkpoint has a FeedOldest, and shard has a slot table.
+func (s *feedStarter) selectStart(ctx context.Context, shard int) (*feedStart, error) {
+	if !slices.Contains(slices.Collect(maps.Values(s.checkpoint)), FeedOldest) {
+		return newFeedStart(s.checkpoint, shard)
 	}
-	return maySkip
+	if start, err := s.probeShard(ctx, shard); start != nil || err != nil {
+		return start, err
+	}
+	s.once.Do(func() { s.starts, s.err = s.resolveAllShards(ctx) })
+	if s.err != nil {
+		return nil, s.err
+	} else if shard < len(s.starts) {
+		return s.starts[shard], nil
+	}
+	return newFeedStart(s.checkpoint, shard)
 }
 
-// findSkippedReset returns the highest ID of a scanned slots-reset before the cursor of a shard other than source, or 0.
-func (starts feedStarts) findSkippedReset(source *feedStart) (resetID int64) {
-	for _, target := range starts {
-		for _, event := range target.events {
-			if target != source && event.command == "slots-reset" && target.isSkipped(event) {
-				resetID = max(resetID, event.moveID)
-			}
+// probeShard returns nil unless shard had no slot table after the read of its first page. Repeated calls return the same result.
+func (s *feedStarter) probeShard(ctx context.Context, shard int) (*feedStart, error) {
+	probe, _ := s.probes.LoadOrStore(shard, sync.OnceValues(func() (*feedStart, error) {
+		start, err := newFeedStart(s.checkpoint, shard)
+		if err != nil {
+			return nil, err
 		}
-	}
-	return resetID
+		page, err := s.read(ctx, shard, start.cursor)
+		if start.page = &page; err != nil {
+			return nil, err
+		}
+		if status, err := s.readSlots(ctx, shard); err != nil || status.hasTable {
+			return nil, err
+		}
+		return start, nil
+	}))
+	return probe.(func() (*feedStart, error))()
 }
 
-// resolveOldestCursors finds the position of each FeedOldest in checkpoint, and sends it as an empty batch, so that the consumer's
-// checkpoint is consistent before the first record. It returns nil if checkpoint has no FeedOldest.
-func (c *Client) resolveOldestCursors(ctx context.Context, checkpoint FeedCheckpoint, send func(FeedBatch) bool) (feedStarts, error) {
-	if !slices.Contains(slices.Collect(maps.Values(checkpoint)), FeedOldest) {
-		return nil, nil
-	}
-	feeds, err := c.listFeeds(ctx)
+// resolveAllShards finds the position of each FeedOldest, and sends it as an empty batch, so that the consumer's
+// checkpoint is consistent before the first record of a shard with a slot table.
+func (s *feedStarter) resolveAllShards(ctx context.Context) (feedStarts, error) {
+	shardCount, err := s.countShards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	starts, err := resolveFeedStarts(ctx, c.readFeedBatch, checkpoint, max(feeds.countShards(), checkpoint.CountShards()))
+	shardCount = max(shardCount, s.checkpoint.CountShards())
+	hasStarted := make([]bool, shardCount)
+	for shard := range shardCount {
+		start, err := s.probeShard(ctx, shard)
+		if hasStarted[shard] = start != nil; err != nil {
+			return nil, err
+		}
+	}
+	starts, err := resolveFeedStarts(ctx, s.read, s.readSlots, s.checkpoint, shardCount)
 	if err != nil {
 		return nil, err
 	}
-	for _, start := range starts {
-		if !start.isFixed() && !send(FeedBatch{Shard: start.shard, Cursor: start.cursor}) {
+	for shard, start := range starts {
+		if !start.isFixed() && !hasStarted[shard] && !s.send(FeedBatch{Shard: shard, Cursor: start.filter.formatCursor(start.cursor)}) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -13,10 +13,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
-// memoryFeeds holds records in the notation of deliverFeeds. A page has one record.
+const movingKey = "moving"
+
+var movingSlots = slot.Set{{First: slot.ComputeSlot([]byte(movingKey)), Last: slot.ComputeSlot([]byte(movingKey))}}
+
+// memoryFeeds holds records in the notation of deliverFeeds. A page has one record. The values that begin with "k" have a key that never
+// moves. The others have movingKey, whose slot all events name.
 type memoryFeeds struct {
+	// owner serves the slot of movingKey, unless it is negative.
+	owner         int
 	mutex         sync.Mutex
 	records       [][]string
 	trimmedCounts []int
@@ -24,10 +33,13 @@ type memoryFeeds struct {
 	afterRead func()
 }
 
-// parseMemoryFeeds trims the records before each "|".
+// parseMemoryFeeds trims the records before each "|". The feed of the owner ends with "*".
 func parseMemoryFeeds(texts ...string) *memoryFeeds {
-	feeds := &memoryFeeds{}
-	for _, text := range texts {
+	feeds := &memoryFeeds{owner: -1}
+	for shard, text := range texts {
+		if strings.HasSuffix(text, "*") {
+			feeds.owner, text = shard, strings.TrimSuffix(text, "*")
+		}
 		feeds.records = append(feeds.records, strings.Fields(strings.Replace(text, "|", "", 1)))
 		feeds.trimmedCounts = append(feeds.trimmedCounts, max(slices.Index(strings.Fields(text), "|"), 0))
 	}
@@ -51,9 +63,7 @@ func (f *memoryFeeds) readBatch(_ context.Context, shard int, cursor string) (Fe
 	}
 	batch := FeedBatch{Shard: shard, Cursor: fmt.Sprint("7-", min(index+1, len(records)))}
 	if index < len(records) {
-		command, moveID, _ := strings.Cut(records[index], ":")
-		amount, _ := strconv.Atoi(moveID)
-		batch.Entries = []FeedEntry{{ID: batch.Cursor, Data: fmt.Appendf(nil, `{"command":%q,"amount":%d}`, command, amount)}}
+		batch.Entries = []FeedEntry{f.getEntry(shard, index)}
 	}
 	if index+1 >= len(records) {
 		batch.CompleteTime = time.Now()
@@ -61,17 +71,49 @@ func (f *memoryFeeds) readBatch(_ context.Context, shard int, cursor string) (Fe
 	return batch, nil
 }
 
-// deliverFrom returns the values that a consumer receives if it starts at cursor in each shard.
+func (f *memoryFeeds) getEntry(shard, index int) FeedEntry {
+	command, moveID, isEvent := strings.Cut(f.records[shard][index], ":")
+	amount, _ := strconv.Atoi(moveID)
+	key := movingKey
+	if isEvent {
+		key = movingSlots.String()
+	} else if strings.HasPrefix(command, "k") {
+		key = "stationary"
+	}
+	return FeedEntry{ID: fmt.Sprint("7-", index+1), Data: fmt.Appendf(nil, `{"command":%q,"key":%q,"amount":%d}`, command, key, amount)}
+}
+
+func (f *memoryFeeds) readSlots(_ context.Context, shard int) (slotStatus, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if shard == f.owner {
+		return slotStatus{true, movingSlots}, nil
+	}
+	return slotStatus{hasTable: true}, nil
+}
+
+// deliverFrom returns the values that a consumer receives if it starts at cursor in each shard, and resumes from a checkpoint at each record.
 func (f *memoryFeeds) deliverFrom(t *testing.T, cursor string) (values []string) {
 	checkpoint := FeedCheckpoint{}
 	for shard := range f.records {
 		checkpoint[shard] = cursor
 	}
-	starts, err := resolveFeedStarts(t.Context(), f.readBatch, checkpoint, len(checkpoint))
+	starts, err := resolveFeedStarts(t.Context(), f.readBatch, f.readSlots, checkpoint, len(checkpoint))
 	require.NoError(t, err)
-	var texts []string
-	for _, start := range starts {
-		texts = append(texts, strings.Join(f.records[start.shard][parseRecordCount(start.cursor):], " "))
+	texts := make([]string, len(starts))
+	for shard, start := range starts {
+		checkpoint[shard] = start.filter.formatCursor(start.cursor)
+		for index := int(parseRecordCount(start.cursor)); index < len(f.records[shard]); index++ {
+			resumed, err := newFeedStart(checkpoint, shard)
+			require.NoError(t, err)
+			entry := f.getEntry(shard, index)
+			batch := resumed.filter.filterBatch(FeedBatch{Entries: []FeedEntry{entry}, Cursor: entry.ID})
+			require.Equal(t, 1, len(batch.Entries)+batch.SkippedCount)
+			if checkpoint[shard] = batch.Cursor; batch.SkippedCount == 0 {
+				texts[shard] += " " + f.records[shard][index]
+			}
+		}
+		require.NotContains(t, checkpoint[shard], ";")
 	}
 	synctest.Test(t, func(t *testing.T) { values = deliverFeeds(t, texts, time.Second) })
 	return values
@@ -82,15 +124,23 @@ func TestFeedFromOldestSkipsRecordsOnlyBeforeAGap(t *testing.T) {
 		feeds    []string
 		expected string
 	}{
-		"nothing trimmed":          {[]string{"a slots-out:1", "slots-in:1 b"}, "a b"},
-		"retained slots-in":        {[]string{"a slots-out:1", "x | slots-in:1 b"}, "a b"},
-		"trimmed source":           {[]string{"a slots-out:1 |", "slots-in:1 b"}, "b"},
-		"unfinished move":          {[]string{"x | a slots-out:1", ""}, "a"},
-		"trimmed slots-in":         {[]string{"a slots-out:1", "slots-in:1 b | c"}, "c"},
-		"trimmed before a return":  {[]string{"a slots-out:1 slots-in:2 d", "slots-in:1 b | c slots-out:2"}, "c d"},
-		"retired second shard":     {[]string{"a slots-out:1", "slots-in:1 b slots-out:2 |", "slots-in:2 c"}, "c"},
-		"skip of another slots-in": {[]string{"a slots-out:1", "slots-in:1 b slots-out:2", "slots-in:2 c | d"}, "d"},
-		"skip of a slots-reset":    {[]string{"a", "slots-reset:1 b slots-out:2", "slots-in:2 c |"}, ""},
+		"nothing trimmed":                      {[]string{"a slots-out:1", "slots-in:1 b"}, "a b"},
+		"retained slots-in":                    {[]string{"a slots-out:1", "x | slots-in:1 b"}, "a b"},
+		"trimmed source":                       {[]string{"a slots-out:1 |", "slots-in:1 b"}, "b"},
+		"unfinished move":                      {[]string{"x | a slots-out:1", ""}, "a"},
+		"trimmed slots-in":                     {[]string{"a slots-out:1", "slots-in:1 b | c"}, "c"},
+		"trimmed before a return":              {[]string{"a slots-out:1 slots-in:2 d", "slots-in:1 b | c slots-out:2"}, "c d"},
+		"retired second shard":                 {[]string{"a slots-out:1", "slots-in:1 b slots-out:2 |", "slots-in:2 c"}, "c"},
+		"skip of another slots-in":             {[]string{"a slots-out:1", "slots-in:1 b slots-out:2", "slots-in:2 c | d"}, "d"},
+		"skip of a slots-reset":                {[]string{"a", "slots-reset:1 b slots-out:2", "slots-in:2 c |*"}, ""},
+		"key that never moved":                 {[]string{"k1 a k2 slots-out:1 k3", "slots-in:1 b |*"}, "k1 k2 k3"},
+		"key of an intermediate shard":         {[]string{"a slots-out:1", "k1 slots-in:1 b k2 slots-out:2", "slots-in:2 c |*"}, "k1 k2"},
+		"trimmed slots-reset":                  {[]string{"a", "slots-reset:1 b | c*"}, "c"},
+		"trimmed slots-reset and another key":  {[]string{"k1 a k2", "slots-reset:1 b |*"}, "k1 k2"},
+		"trimmed slots-reset after a slots-in": {[]string{"a slots-out:1", "slots-in:1 b", "slots-reset:2 c | d*"}, "d"},
+		"trimmed slots-reset before a move":    {[]string{"a", "slots-reset:1 b | c slots-out:2", "slots-in:2 d*"}, "c d"},
+		"retained slots-reset":                 {[]string{"a", "k | slots-reset:1 b*"}, "a b"},
+		"return to a trimmed shard":            {[]string{"a | b slots-out:1 slots-in:2 d*", "k | slots-in:1 c slots-out:2"}, "b c d"},
 	} {
 		for range 2 {
 			slices.Reverse(test.feeds)
@@ -103,7 +153,7 @@ func TestFeedFromOldestSkipsRecordsOnlyBeforeAGap(t *testing.T) {
 
 func TestFeedStartsAtASuffixOfAKeyThatMovesMeanwhile(t *testing.T) {
 	for seed := range uint64(400) {
-		random, feeds := rand.New(rand.NewPCG(seed, 0)), parseMemoryFeeds("", "", "")
+		random, feeds := rand.New(rand.NewPCG(seed, 0)), parseMemoryFeeds("*", "", "")
 		var values []string
 		owner, stepCount := 0, 0
 		appendRecord := func(record string) { feeds.records[owner] = append(feeds.records[owner], record) }
@@ -115,6 +165,7 @@ func TestFeedStartsAtASuffixOfAKeyThatMovesMeanwhile(t *testing.T) {
 			if appendRecord(strconv.Itoa(stepCount)); random.IntN(3) == 0 {
 				appendRecord(fmt.Sprint("slots-out:", stepCount))
 				owner = (owner + 1 + random.IntN(2)) % 3
+				feeds.owner = owner
 				appendRecord(fmt.Sprint("slots-in:", stepCount))
 			}
 		}
@@ -131,14 +182,36 @@ func TestFeedStartsAtASuffixOfAKeyThatMovesMeanwhile(t *testing.T) {
 
 func TestFeedFailsIfAFixedCursorPrecedesAMoveWithATrimmedSlotsIn(t *testing.T) {
 	feeds := parseMemoryFeeds("a b slots-out:1", "slots-in:1 c | d")
-	_, err := resolveFeedStarts(t.Context(), feeds.readBatch, FeedCheckpoint{0: "7-1", 1: FeedOldest}, 2)
+	_, err := resolveFeedStarts(t.Context(), feeds.readBatch, feeds.readSlots, FeedCheckpoint{0: "7-1", 1: FeedOldest}, 2)
 	require.ErrorIs(t, err, ErrFeedTrimmed)
-	starts, err := resolveFeedStarts(t.Context(), feeds.readBatch, FeedCheckpoint{0: FeedOldest, 1: "7-2"}, 2)
+	starts, err := resolveFeedStarts(t.Context(), feeds.readBatch, feeds.readSlots, FeedCheckpoint{0: FeedOldest, 1: "7-2"}, 2)
 	require.NoError(t, err)
-	require.Equal(t, []string{"7-3", "7-2"}, []string{starts[0].cursor, starts[1].cursor})
+	cursor := starts[0].filter.formatCursor("7-1")
+	require.Equal(t, []string{"7-1;3:" + movingSlots.String(), "7-2"}, []string{cursor, starts[1].cursor})
+	_, err = resolveFeedStarts(t.Context(), feeds.readBatch, feeds.readSlots, FeedCheckpoint{0: cursor, 1: FeedOldest}, 2)
+	require.NoError(t, err, "the cursor skips the moved slot")
 }
 
-func TestKnownIssueFeedFromOldestMissesATrimmedSlotsReset(t *testing.T) {
+func TestFeedOfAShardWithoutSlotTableStartsWhileAnotherIsUnavailable(t *testing.T) {
+	feeds := parseMemoryFeeds("a | b", "c", "d | e")
+	starter := feedStarter{
+		checkpoint: FeedCheckpoint{0: FeedOldest, 1: FeedOldest, 2: "7-1"},
+		read: func(ctx context.Context, shard int, cursor string) (FeedBatch, error) {
+			require.NotEqual(t, 1, shard, "the shard is unavailable")
+			return feeds.readBatch(ctx, shard, cursor)
+		},
+		readSlots:   func(context.Context, int) (slotStatus, error) { return slotStatus{}, nil },
+		countShards: func(context.Context) (int, error) { return 3, nil },
+	}
+	for _, shard := range []int{0, 2} {
+		start, err := starter.selectStart(t.Context(), shard)
+		require.NoError(t, err)
+		require.Equal(t, []FeedEntry{feeds.getEntry(shard, 1)}, start.page.Entries)
+	}
+}
+
+// No feed has an owner, as for a user whose rules deny DBSIZE.
+func TestKnownIssueFeedWithoutServedSlotsMissesATrimmedSlotsReset(t *testing.T) {
 	actual := parseMemoryFeeds("slots-reset:1 b | c", "a").deliverFrom(t, FeedOldest)
 	require.Equal(t, []string{"c", "a"}, actual, "the correct result is c alone")
 }

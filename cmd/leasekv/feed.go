@@ -132,6 +132,10 @@ func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
 	if err := p.resolveOldestCursor(batch); err != nil {
 		return err
 	}
+	if batch.SkippedCount > 0 {
+		fmt.Fprintf(p.errorOutput, "leasekv: skipped %d records of shard %d, because their slots have moved and the next records of those slots "+
+			"precede the start: take the balances of the moved slots from an export\n", batch.SkippedCount, batch.Shard)
+	}
 	var lines []byte
 	for _, entry := range batch.Entries {
 		lines = appendFeedLine(lines, batch.Shard, entry.ID, entry.Data)

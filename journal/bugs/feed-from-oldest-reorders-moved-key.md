@@ -4,14 +4,20 @@ A model tester of the clients moved a slot, and wrote to its target until that h
 
 The client orders two shards only when it sees a `slots-in`, and assumed that one before a cursor had been ordered earlier. That is false for `FeedOldest` and `FeedEnd`, which select a position in each shard separately.
 
-Both now resolve to consistent positions (`client/feed_start.go`). The client scans the slot events, and advances a source past each `slots-out` whose `slots-in` may precede the target's cursor. `FollowFeed` yields the positions as empty batches before any record, so a saved checkpoint keeps them. If such a source has an explicit cursor, it fails with `ErrFeedTrimmed`.
+The client now scans the slot events (`client/feed_start.go`), and traces each slot backwards through them (`client/feed_filter.go`). It skips a slot's records before a `slots-out` whose `slots-in` may precede the target's cursor, and reports their count. The cursors name the skipped slots, so a saved checkpoint keeps them. If such a source has an explicit cursor, `FollowFeed` fails with `ErrFeedTrimmed`.
 `archive feed` has no such start: it follows each slot through the archived moves.
 
-Tests: `TestFeedFromOldestSkipsRecordsOnlyBeforeAGap`, `TestFeedStartsAtASuffixOfAKeyThatMovesMeanwhile`, `TestFeedFailsIfAFixedCursorPrecedesAMoveWithATrimmedSlotsIn` and `TestFeedFromOldestSkipsTheSourceOfAMoveWhoseSlotsInIsTrimmed`.
+A model checker showed three faults of the first fix on real processes:
 
-Cost: a start from `oldest` waits for all shards. If one is trimmed, it reads the retained records twice, which added 0.4 to 1.3 s with 2 shards of 32 MiB on 3 CPUs. The source's records of other keys before that `slots-out` are skipped too, as they can be if the move is unfinished or its target was restored.
+- It advanced the source's cursor, which silently dropped the retained records of keys that had never moved. Only the moved slots are skipped now.
+- It delivered nothing while one shard was down, also if no slot had ever moved. A shard without a slot table now starts at once.
+- A source that `recover` took from a log before its `slots-out` has no event for the slot, and the values arrived as 100 and 30 without the trimmed 90. The trace now begins at the slots that each shard reports as served.
+
+Tests: `TestFeedFromOldestSkipsRecordsOnlyBeforeAGap`, `TestFeedStartsAtASuffixOfAKeyThatMovesMeanwhile`, `TestFeedFailsIfAFixedCursorPrecedesAMoveWithATrimmedSlotsIn`, `TestFeedOfAShardWithoutSlotTableStartsWhileAnotherIsUnavailable` and `TestFeedFromOldestSkipsOnlyTheSlotsOfAMoveWhoseSlotsInIsTrimmed`.
+
+Cost: a start from `oldest` sends `DBSIZE` to each shard. After a move it waits for all shards, and if one is trimmed, it reads the retained records twice and decodes them. A slot's records can also be skipped if its move is unfinished or its target was restored.
 
 ## Open
 
-After a `recover` or `restore --shard`, a shard can lose slots without a `slots-out`. Once the new owner has trimmed its `slots-reset`, no event connects the two feeds. A fix would compare the slot of every scanned record with the slot map, and has not been tried.
-The case follows from the code, and was not shown on real processes. Test: `TestKnownIssueFeedFromOldestMissesATrimmedSlotsReset`.
+The third case remains for a user whose rules deny `DBSIZE`, because the client then knows no served slots. The slot map is no substitute: an outdated one would skip the records of a slot's present owner.
+Test: `TestKnownIssueFeedWithoutServedSlotsMissesATrimmedSlotsReset`.

@@ -161,6 +161,11 @@ func (t *Table) HasSameRanges(other *Table) bool {
 	})
 }
 
+// HasMovedSlots reports whether a slot has its owner from a move or a reassignment.
+func (t *Table) HasMovedSlots() bool {
+	return slices.ContainsFunc(t.claims, func(claim slot.Claim) bool { return claim.Version > 0 })
+}
+
 // FindShardByNumber returns the index in Shards of a shard, unless that has no slots.
 func (t *Table) FindShardByNumber(number int) (index int, isFound bool) {
 	return slices.BinarySearchFunc(t.Shards, number, func(shard Shard, number int) int { return shard.Number - number })
