@@ -10,10 +10,18 @@
 
 **Cost.** If the mover's host fails between the copy and the release, the copy is repeated. So is one during which the source's stalls add up to over 30 s.
 
+## After the release
+
+An outage or a partition between the release and the activation cannot cancel the move, and raises the offset of the remainder alone. A checker reproduced the lost raise on the state machine. Keeping the earlier offset would expire the remainder early, and the target may already have removed the raises.
+
+**Fix.** The source keeps its records until `Finish`. Its status therefore adds the raises of each hold in the remainder, and states its current log time, so that a hold whose raises have expired there expires at the target too. Stored state and the meaning of log entries are unchanged.
+
+**Test.** `TestRaisesOutlastTheirHoldAfterADelayedActivation`. This case was not run on real processes, where the window lasts a few milliseconds.
+
+**Cost.** Each status of a released move reads those raises, and `Activate` can have 256 KiB instead of 128 KiB.
+
 ## Open
 
-An outage that begins with the release, and ends before the activation, cannot cancel the move. It raises the offset of the remainder alone, so a hold that was changed just before the release can outlast its raises.
+The status must fit one response of 1 MiB, and `Activate` one step. So raises beyond 256 KiB, of which the remainder takes up to half, keep their earlier offset. That needs over about 1,000 raises on the holds that changed just before the release. A fix needs a further step between `Release` and `Activate`.
 
-Keeping the earlier offset would expire the remainder early by any stall since the last step, and the target may already have removed the raises. No fix was built. One needs an offset that is measured at the release, or a target that expires nothing in importing slots.
-
-Test: `TestKnownIssueOutageAfterReleasePostponesOnlyTheRemainder` shows the offset. The lost raise was not reproduced for this case.
+Test: `TestKnownIssueDelayedActivationForgetsRaisesAboveTheRemainderLimit`.

@@ -96,7 +96,11 @@ func (m testMove) checkRelease(expected ResultKind) {
 
 func (m testMove) transferOwnership() {
 	m.checkRelease(ResultOK)
-	released := m.source.GetSlotStatus().Move
+	m.activateSlots()
+}
+
+func (m testMove) activateSlots() {
+	released := m.source.ExportSlotStatus().Move
 	m.target.checkStep(ResultOK, MoveStep{Kind: StepActivate, ID: m.id, Position: released.Position, Data: released.Remainder, SourceTime: released.ReleaseTime})
 	m.source.checkStep(ResultOK, MoveStep{Kind: StepFinish, ID: m.id})
 }

@@ -81,13 +81,3 @@ func TestMoveIsCancelledIfTheSourceClockMayHaveStalledSinceTheCopy(t *testing.T)
 		})
 	}
 }
-
-// The remainder of a release gets a higher offset than the copied records, so a hold in it can outlast its raises.
-func TestKnownIssueOutageAfterReleasePostponesOnlyTheRemainder(t *testing.T) {
-	o := startOutageMove(t, 1)
-	require.Equal(t, OutcomePending, o.advanceUntil(o.source, kv.PhaseReleased))
-	o.stallSourceClock(outageDuration)
-	require.Equal(t, OutcomeMoved, o.finishMove())
-	ttl, _ := o.target.state.GetTTL([]byte("b"))
-	require.GreaterOrEqual(t, ttl, keyTTL, "the correct result is lower by outageDuration, as for a copied record")
-}
