@@ -40,3 +40,12 @@ func TestGoClientOfAGatewayRefusesTheFeedAndAnotherCluster(t *testing.T) {
 	})
 	dialServer(t, foreign.GetAddresses()[0]).runScript("DBSIZE => 0")
 }
+
+func TestGatewayRefusesAGatewayAsItsSeed(t *testing.T) {
+	t.Parallel()
+	running := startGateway(t, testcluster.Start(t, testcluster.Options{ReplicaCount: 1}))
+	dialServer(t, running.address).runScript("SET card 100 => OK")
+	output, err := testcluster.RunCommand(t, "gateway", "--seeds", running.address, "--listen", "127.0.0.1:0")
+	require.Error(t, err)
+	require.Contains(t, output, "the seeds must be client addresses of nodes")
+}

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
@@ -17,8 +19,11 @@ const (
 	discoveryLogInterval = 5 * time.Second
 )
 
+var errSeedIsNoNode = errors.New("the seeds must be client addresses of nodes, not of gateways")
+
 // trackCluster finds the cluster, and keeps the workers' slot map current until ctx is done. It does not run on a loop.
-func (g *gateway) trackCluster(ctx context.Context) {
+// It fails only if the seeds of a gateway without a machine are no nodes.
+func (g *gateway) trackCluster(ctx context.Context) error {
 	for logTime := time.Now(); ctx.Err() == nil; clock.SleepUntilDone(ctx, discoveryRetryInterval) {
 		tracker, table, err := g.discoverCluster(ctx)
 		if err == nil {
@@ -26,11 +31,14 @@ func (g *gateway) trackCluster(ctx context.Context) {
 			g.AdoptTable(table)
 			close(g.foundCluster)
 			tracker.TrackCluster(ctx, table, g)
+		} else if errors.Is(err, errSeedIsNoNode) && g.options.MachineName == "" {
+			return err
 		} else if time.Since(logTime) >= discoveryLogInterval {
 			logTime = time.Now()
 			g.options.Logger.Warn("cannot fetch the slot map", "error", err)
 		}
 	}
+	return nil
 }
 
 func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *routing.Table, error) {
@@ -42,7 +50,9 @@ func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *rou
 		Addresses: seeds, ClusterID: g.options.ClusterID, Incarnation: g.options.Incarnation, RetryTimeout: g.options.RetryTimeout,
 		DialConnection: respconn.NewSecureDialer(respconn.DialTCP, g.options.GetCredentials),
 	})
-	if err == nil && tracker.GetIncarnation() == "" {
+	if err == nil && !tracker.HasClusterID() {
+		err = fmt.Errorf("%w: INFO of %s has no cluster_id", errSeedIsNoNode, strings.Join(seeds, ","))
+	} else if err == nil && tracker.GetIncarnation() == "" {
 		err = errors.New("the nodes have not joined a cluster yet")
 	}
 	return tracker, table, err

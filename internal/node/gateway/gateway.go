@@ -99,6 +99,8 @@ type gateway struct {
 	cancelService  context.CancelFunc
 	// hasPredecessor is true while the replaced gateway may still pass connections.
 	hasPredecessor atomic.Bool
+	// seedError is the error of trackCluster, which stops the gateway.
+	seedError atomic.Pointer[error]
 }
 
 // Run runs a gateway until ctx is done or another gateway has replaced it, and its connections are drained.
@@ -108,6 +110,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	bootID, _ := vfs.ReadBootID() // An empty one matches that of every node.
 	g := &gateway{options: options, foundCluster: make(chan struct{}), confirmedUsers: make(chan struct{})}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	// The goroutines outlast ctx, because draining needs them.
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer g.waitForRelays(ctx)
@@ -124,7 +128,12 @@ func Run(ctx context.Context, options Options) error {
 		}
 	}
 	g.loop = g.workers[0].loop
-	g.goroutines.Go(func() { g.trackCluster(runContext) })
+	g.goroutines.Go(func() {
+		if err := g.trackCluster(runContext); err != nil {
+			g.seedError.Store(&err)
+			stop()
+		}
+	})
 	g.goroutines.Go(func() {
 		credentials.WatchSource(runContext, options.GetCredentials, func() {
 			g.postToWorkers(func(w *worker) { w.backend.visitRouters(func(_ int, router *router) { router.RetireConnections() }) })
@@ -183,7 +192,14 @@ func Run(ctx context.Context, options Options) error {
 			return w.loop.Run(w.processIteration)
 		})
 	}
-	return loops.Wait()
+	return cmp.Or(loops.Wait(), g.getSeedError())
+}
+
+func (g *gateway) getSeedError() error {
+	if err := g.seedError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (g *gateway) stopWorkers() {

@@ -77,6 +77,9 @@ func (g *gateway) replacePredecessor(ctx context.Context, predecessor handoverCh
 		}
 	}
 	waitForReadiness(ctx, g.foundCluster, g.confirmedUsers)
+	if err := g.getSeedError(); err != nil {
+		return err
+	}
 	fd, err := predecessor.requestListener()
 	if err != nil {
 		return err
