@@ -140,7 +140,7 @@ func (c *Client) listFeeds(ctx context.Context) (feedList, error) {
 		reply, err := c.executeFeedCommand(ctx, routing.AnyShard, "FEEDS")
 		if err == nil {
 			return parseFeedList(reply)
-		} else if !isFeedUnavailable(err) {
+		} else if c.isFeedErrorPermanent(ctx, err) {
 			return nil, err
 		}
 		if !clock.SleepUntilDone(ctx, feedReportInterval) {
@@ -247,7 +247,7 @@ func (r *feedReader) sendBatches(ctx context.Context, cursor string, send func(F
 	for interval := minFeedInterval; ; {
 		batch, err := r.readBatch(ctx, cursor)
 		switch {
-		case err != nil && !isFeedUnavailable(err):
+		case err != nil && r.client.isFeedErrorPermanent(ctx, err):
 			return fmt.Errorf("read the feed of shard %d: %w", r.shardNumber, err)
 		case err != nil:
 			interval = feedReportInterval
@@ -272,14 +272,18 @@ func (r *feedReader) sendBatches(ctx context.Context, cursor string, send func(F
 	}
 }
 
+// isFeedErrorPermanent asks all nodes after ErrAuthentication, which follows the retries of Options.RetryTimeout but may come from one node.
+func (c *Client) isFeedErrorPermanent(ctx context.Context, err error) bool {
+	return !isFeedUnavailable(err) || errors.Is(err, ErrAuthentication) && c.tracker.IsRefusedByMajority(ctx, c.layout.Load().table)
+}
+
 func isFeedUnavailable(err error) bool {
 	if refusal, isReply := errors.AsType[*ServerError](err); isReply && !errors.Is(err, ErrRetryTimeout) {
 		// The node may run an earlier release, or have yet to learn of a new shard.
 		return strings.Contains(refusal.Message, "feature version") || strings.Contains(refusal.Message, "unknown command") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
 	}
 	// A reply above resp.MaxReplySize fails each retry. ErrRetryTimeout has its last failure only as text.
-	// ErrAuthentication arrives only after the retries of Options.RetryTimeout.
-	return !errors.Is(err, ErrClosed) && !errors.Is(err, ErrAuthentication) && !errors.Is(err, errFeedAtGateway) && !strings.Contains(err.Error(), resp.ErrProtocol.Error())
+	return !errors.Is(err, ErrClosed) && !errors.Is(err, errFeedAtGateway) && !strings.Contains(err.Error(), resp.ErrProtocol.Error())
 }
 
 // readPage uses the shard's router if it has one.

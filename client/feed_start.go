@@ -57,7 +57,7 @@ func (c *Client) readSlotStatus(ctx context.Context, shard int) (slotStatus, err
 		case err == nil:
 			_, servedSlots := routing.SplitSlotReport(reply, nil)
 			return slotStatus{true, servedSlots}, nil
-		case !isFeedUnavailable(err): // The user's rules may deny DBSIZE. The feed's reads report every other failure.
+		case c.isFeedErrorPermanent(ctx, err): // The user's rules may deny DBSIZE. The feed's reads report every other failure.
 			return slotStatus{hasTable: current.table.HasMovedSlots()}, nil
 		case !clock.SleepUntilDone(ctx, feedReportInterval):
 			return slotStatus{}, ctx.Err()

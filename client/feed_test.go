@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,4 +44,16 @@ func TestFeedEndsIfItsUserIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, ErrAuthentication)
 	}
 	require.NoError(t, ctx.Err())
+}
+
+func TestFeedWaitsIfOnlyAMinorityRefusesItsUser(t *testing.T) {
+	nodes := startMockCluster(t, 1, 3)[0]
+	client := dialMock(t, nodes[0], Options{RetryTimeout: 250 * time.Millisecond, GetCredentials: func() (Credentials, error) { return Credentials{Secret: "secret"}, nil }})
+	refuseUser, refusal := scriptCommand("AUTH", "-WRONGPASS invalid secret\r\n"), fmt.Errorf("last handshake: %w", ErrAuthentication)
+	nodes[2].stopNode()
+	nodes[1].setScript(scriptCommand("AUTH", "+OK\r\n"))
+	nodes[0].setScript(refuseUser)
+	require.False(t, client.isFeedErrorPermanent(t.Context(), refusal))
+	nodes[1].setScript(refuseUser)
+	require.True(t, client.isFeedErrorPermanent(t.Context(), refusal))
 }

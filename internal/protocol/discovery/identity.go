@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -54,4 +55,23 @@ func (t *Tracker) followRestore(ctx context.Context, table *routing.Table, timeo
 	}
 	queries.Wait()
 	return t.verifier.FollowRestore(identities)
+}
+
+// IsRefusedByMajority reports whether most members of table refuse AUTH. Fewer may only have missed a change of the users.
+func (t *Tracker) IsRefusedByMajority(ctx context.Context, table *routing.Table) bool {
+	ctx, cancel := context.WithTimeout(ctx, minNodeQueryTimeout)
+	defer cancel()
+	var addresses []string
+	for _, shard := range table.Shards {
+		addresses = append(addresses, shard.Addresses...)
+	}
+	results, cancelQueries := startQueries(ctx, t, addresses, fetchIdentity)
+	defer cancelQueries()
+	refusalCount := 0
+	for range addresses {
+		if errors.Is((<-results).err, respconn.ErrAuthentication) {
+			refusalCount++
+		}
+	}
+	return refusalCount > len(addresses)/2
 }
