@@ -71,7 +71,8 @@ On SIGUSR2 it stops its nodes and executes the installed binary, while its gatew
 			}
 			ctx := cancelOnReload(command.Context())
 			err := supervisor.RunMachine(ctx, options, clusterFile, name)
-			if errors.Is(context.Cause(ctx), supervisor.ErrReload) && command.Context().Err() == nil {
+			// execve would discard a stop signal that this program has handled.
+			if errors.Is(context.Cause(ctx), supervisor.ErrReload) && !restoreStopSignals() {
 				// execve resets a handled signal to its default action, which would end the process until the new Go runtime has started.
 				signal.Ignore(syscall.SIGUSR2)
 				return supervisor.ExecuteSupervisor(options.Executable)

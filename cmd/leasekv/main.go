@@ -69,6 +69,10 @@ func describeFlagError(command *cobra.Command, err error) error {
 // init keeps main on the main thread.
 func init() { runtime.LockOSThread() }
 
+// restoreStopSignals makes SIGTERM, SIGHUP and SIGINT end the process again, and reports whether one has already arrived.
+// It cancels the command's context.
+var restoreStopSignals func() (hasArrived bool)
+
 func main() {
 	// The first signal cancels the command's context. Only SIGINT then ends the process: the others
 	// arrive twice in ordinary use, such as SIGTERM from both a process manager and the supervisor.
@@ -77,8 +81,15 @@ func main() {
 		repeatableSignals = append(repeatableSignals, syscall.SIGHUP)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), append(repeatableSignals, syscall.SIGINT)...)
-	signal.Notify(make(chan os.Signal, 1), repeatableSignals...)
+	receivedSignals := make(chan os.Signal, 1)
+	signal.Notify(receivedSignals, repeatableSignals...)
 	context.AfterFunc(ctx, stop)
+	restoreStopSignals = func() bool {
+		isCancelled := ctx.Err() != nil
+		stop()
+		signal.Stop(receivedSignals) // It waits for the delivery of signals that the runtime has queued.
+		return isCancelled || len(receivedSignals) > 0
+	}
 	go func() { os.Exit(executeRootCommand(ctx)) }()
 	supervisor.ServeMainThread()
 }

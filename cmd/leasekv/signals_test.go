@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
@@ -54,23 +56,61 @@ func TestMachineUnderNohupIgnoresSIGHUP(t *testing.T) {
 	waitUntilHealthy(t, d.client)
 }
 
-func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
+// installExecutable uses a child process, because a concurrent fork of this one could keep executable open for writing.
+func installExecutable(t *testing.T, source, executable string) {
+	t.Helper()
+	require.NoError(t, exec.Command("install", source, executable).Run())
+}
+
+// startInstalledMachine starts a supervisor from an executable that the test can replace.
+func startInstalledMachine(t *testing.T) (machine *supervisor.Process, executable string) {
+	t.Helper()
 	d := newDeployment(t)
-	executable, script, marker := filepath.Join(d.directory, "leasekv"), filepath.Join(d.directory, "script"), filepath.Join(d.directory, "marker")
-	// A child process writes the executable, because a concurrent fork of this one could keep it open for writing.
-	installExecutable := func(source string) { require.NoError(t, exec.Command("install", source, executable).Run()) }
-	installExecutable(testcluster.GetBinary(t))
+	executable = filepath.Join(d.directory, "leasekv")
+	installExecutable(t, testcluster.GetBinary(t), executable)
 	machine, err := supervisor.StartCommand(exec.Command(executable,
 		"machine", "--config", d.clusterFile, "--name", "a", "--identity-dir", t.TempDir(), "--data-dir", filepath.Join(d.directory, "a")))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = machine.Stop() })
 	require.NoError(t, machine.WaitUntilReady(testcluster.NewContext(t)))
+	return machine, executable
+}
+
+func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
+	machine, executable := startInstalledMachine(t)
+	script, marker := filepath.Join(t.TempDir(), "script"), filepath.Join(t.TempDir(), "marker")
 
 	// Like a new release before the start of its Go runtime, the script has no handler. It also ends the gateway that it inherits.
 	content := fmt.Sprintf("#!/bin/sh\nkill -USR2 $$\nkill -KILL $LEASEKV_INHERITED_CHILDREN\ntouch '%s'\n", marker)
 	require.NoError(t, os.WriteFile(script, []byte(content), 0o600))
-	installExecutable(script)
+	installExecutable(t, script, executable)
 	require.NoError(t, syscall.Kill(machine.GetProcessID(), syscall.SIGUSR2))
 	require.NoError(t, machine.WaitForExit(testcluster.NewContext(t)))
 	require.FileExists(t, marker)
+}
+
+func TestStopSignalEndsASupervisorWhoseReloadWaitsInExecve(t *testing.T) {
+	// Children inherit an ignored SIGHUP or SIGINT, but not a handled one.
+	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP, syscall.SIGINT)
+	defer stop()
+	for _, stopSignal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP, syscall.SIGINT} {
+		t.Run(stopSignal.String(), func(t *testing.T) {
+			machine, executable := startInstalledMachine(t)
+			installExecutable(t, testcluster.GetBinary(t), executable)
+			file, err := os.Open(executable)
+			require.NoError(t, err)
+			defer file.Close()
+			// Like a slow disk, a write lease on the file delays execve. F_GETLEASE changes once execve waits.
+			_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+			require.NoError(t, err)
+			require.NoError(t, syscall.Kill(machine.GetProcessID(), syscall.SIGUSR2))
+			ctx := testcluster.NewContext(t)
+			for leaseType := unix.F_WRLCK; leaseType == unix.F_WRLCK; time.Sleep(time.Millisecond) {
+				leaseType, err = unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
+				require.NoError(t, errors.Join(err, ctx.Err()))
+			}
+			require.NoError(t, syscall.Kill(machine.GetProcessID(), stopSignal))
+			require.ErrorContains(t, machine.WaitForExit(ctx), "signal: "+stopSignal.String())
+		})
+	}
 }
