@@ -62,12 +62,12 @@ func installExecutable(t *testing.T, source, executable string) {
 	require.NoError(t, exec.Command("install", source, executable).Run())
 }
 
-// startInstalledMachine starts a supervisor from an executable that the test can replace.
-func startInstalledMachine(t *testing.T) (machine *supervisor.Process, executable string) {
+// startInstalledMachine starts a supervisor from a copy of binary, which the test can replace.
+func startInstalledMachine(t *testing.T, binary string) (machine *supervisor.Process, executable string) {
 	t.Helper()
 	d := newDeployment(t)
 	executable = filepath.Join(d.directory, "leasekv")
-	installExecutable(t, testcluster.GetBinary(t), executable)
+	installExecutable(t, binary, executable)
 	machine, err := supervisor.StartCommand(exec.Command(executable,
 		"machine", "--config", d.clusterFile, "--name", "a", "--identity-dir", t.TempDir(), "--data-dir", filepath.Join(d.directory, "a")))
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func startInstalledMachine(t *testing.T) (machine *supervisor.Process, executabl
 }
 
 func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
-	machine, executable := startInstalledMachine(t)
+	machine, executable := startInstalledMachine(t, testcluster.GetBinary(t))
 	script, marker := filepath.Join(t.TempDir(), "script"), filepath.Join(t.TempDir(), "marker")
 
 	// Like a new release before the start of its Go runtime, the script has no handler. It also ends the gateway that it inherits.
@@ -89,13 +89,27 @@ func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
 	require.FileExists(t, marker)
 }
 
+// journal/bugs/second-sigusr2-ends-supervisor.md.
+func TestKnownIssueSIGUSR2EndsTheProgramThatRelease040Executes(t *testing.T) {
+	binary := os.Getenv("LEASEKV_FOURTH_RELEASE_BINARY")
+	if binary == "" {
+		t.Skip("set LEASEKV_FOURTH_RELEASE_BINARY to the binary of 0.4.0")
+	}
+	machine, executable := startInstalledMachine(t, binary)
+	script := filepath.Join(t.TempDir(), "script")
+	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\nkill -USR2 $$\n"), 0o600))
+	installExecutable(t, script, executable)
+	require.NoError(t, syscall.Kill(machine.GetProcessID(), syscall.SIGUSR2))
+	require.ErrorContains(t, machine.WaitForExit(testcluster.NewContext(t)), "signal: "+syscall.SIGUSR2.String())
+}
+
 func TestStopSignalEndsASupervisorWhoseReloadWaitsInExecve(t *testing.T) {
 	// Children inherit an ignored SIGHUP or SIGINT, but not a handled one.
 	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP, syscall.SIGINT)
 	defer stop()
 	for _, stopSignal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP, syscall.SIGINT} {
 		t.Run(stopSignal.String(), func(t *testing.T) {
-			machine, executable := startInstalledMachine(t)
+			machine, executable := startInstalledMachine(t, testcluster.GetBinary(t))
 			installExecutable(t, testcluster.GetBinary(t), executable)
 			file, err := os.Open(executable)
 			require.NoError(t, err)

@@ -7,3 +7,5 @@
 **Fix.** The wait names the machine to upgrade and both versions. The plan is still accepted, and `plan cancel` ends it.
 
 **Test.** `TestWaitForALearnerNamesAnUnsupportedFeatureVersion`, and the tester's script on real processes.
+
+**Open.** The command does not refuse such a machine at submission, and the test above shows the wait. In a checker's run, the shard served meanwhile, and the plan finished by itself after the machine's upgrade.
