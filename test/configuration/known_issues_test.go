@@ -49,3 +49,14 @@ func TestKnownIssueLaterUsersOfAForkedGroupReadmitARemovedUserUntilRecover(t *te
 	c.startMachines("m3", "m1")
 	c.waitForReply("PONG", address, "former", "PING")
 }
+
+// journal/bugs/lost-configuration-readmits-removed-user.md
+func TestKnownIssueMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser(t *testing.T) {
+	c, _ := startClusterWithUsers(t, "former")
+	address := c.getGatewayAddress("m1")
+	c.requireSuccess("user", "remove", "former")
+	c.waitForReply("WRONGPASS", address, "former", "PING")
+	c.removePath("configuration", firstMachines...)
+	c.startMachines(firstMachines...)
+	c.waitForReply("OK", address, "former", "SET", "card", "0")
+}
