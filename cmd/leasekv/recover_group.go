@@ -39,19 +39,19 @@ func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.Docu
 	return recovered, nil
 }
 
-var errOutdatedAddresses = errors.New("restart the running machines with the cluster file that has the current addresses, and use it for this command; nothing was modified")
+var errOutdatedAddresses = errors.New("restart the running machines with a copy of the newest cluster file that has the current addresses, and use it for this command; nothing was modified")
 
-// checkServingAddresses returns an error if a node of a shard with a majority of logs takes other addresses from its cluster file than
-// client has. A new group commits the leader's addresses, and no edit of a cluster file can undo that.
+// checkServingAddresses returns an error if a node of a shard with a majority of logs has other addresses than client, and would take
+// those of client from a copy of its cluster file. A new group commits the leader's addresses in a revision that overrides that file.
 func checkServingAddresses(ctx context.Context, client *adminclient.Client) error {
 	cluster, shards := client.GetCluster(), client.GetClusterStatus(ctx).Shards
 	return adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {
 		expected := cluster.GetLayout(node.Shard)
-		if expected.Revision.Number > 0 || !hasMajorityOfLogs(shards[node.Shard]) {
+		if !hasMajorityOfLogs(shards[node.Shard]) {
 			return nil
 		}
 		actual, _ := client.FetchLayout(ctx, node) // A node that does not respond reads its file at its next start.
-		if err := expected.CheckAddresses(actual); err != nil && actual.Revision.Number == 0 {
+		if err := expected.CheckAddresses(actual); err != nil && actual.Revision.Number == expected.Revision.Number {
 			return fmt.Errorf("the addresses of shard %d on machine %s differ from those of this command: %w", node.Shard, node.Machine, errOutdatedAddresses)
 		}
 		return nil

@@ -1,11 +1,16 @@
 package configuration
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
 const newHost = "127.0.0.2"
@@ -25,7 +30,8 @@ func (c *cluster) replaceMachines(names ...string) {
 	c.startMachines(names...)
 }
 
-func TestRunningMachinesReachAShardThatIsRestoredOnNewHosts(t *testing.T) {
+// startClusterWithReplacedShard returns a cluster with a backup, whose shard 1 is empty and on newHost.
+func startClusterWithReplacedShard(t *testing.T) *cluster {
 	lostMachines := []string{"m4", "m5", "m6"}
 	c := startMachines(t, "--shards=2", "127.0.0.1", "127.0.0.1", "127.0.0.1")
 	c.startMachines(lostMachines...)
@@ -34,12 +40,38 @@ func TestRunningMachinesReachAShardThatIsRestoredOnNewHosts(t *testing.T) {
 	c.writeCards(1)
 	c.requireSuccess("backup", "--output", c.getPath("backup"))
 	c.replaceMachines(lostMachines...)
-	c.requireSuccess("restore", "--shard=1", "--input", c.getPath("backup"))
+	return c
+}
+
+func (c *cluster) requireRestoredShardOnNewHost() {
 	for _, node := range c.openStore().GetClient().GetDocument().FindLayout(1).Nodes {
-		require.Equal(t, newHost, node.Host)
+		require.Equal(c.t, newHost, node.Host)
 	}
 	c.waitForReply("OK", c.getGatewayAddress("m2"), "", "SET", "a", "1") // Slot 15495 is in shard 1.
 	c.requireCards(selectValue("", "", "1"))
+}
+
+func TestRunningMachinesReachAShardThatIsRestoredOnNewHosts(t *testing.T) {
+	c := startClusterWithReplacedShard(t)
+	c.requireSuccess("restore", "--shard=1", "--input", c.getPath("backup"))
+	c.requireRestoredShardOnNewHost()
+	require.NotContains(t, c.requireFailure("restore", "--shard=1", "--input", c.getPath("backup")), "recover --force")
+}
+
+func TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem(t *testing.T) {
+	c := startClusterWithReplacedShard(t)
+	ctx, interruptRestore := context.WithCancel(testcluster.NewContext(t))
+	defer interruptRestore()
+	source, err := backup.OpenBackup(ctx, c.getPath("backup"))
+	require.NoError(t, err)
+	defer source.Close()
+	options := backup.Options{Client: c.openStore().GetClient(), Logger: slog.New(slog.DiscardHandler), Concurrency: 1, OnShardCopied: interruptRestore}
+	require.ErrorIs(t, source.RestoreShards(ctx, backup.RestoreOptions{Options: options}, []int{1}), context.Canceled)
+	c.waitForOutput("can lose any one machine", "status")
+
+	require.Contains(t, c.requireFailure("restore", "--shard=1", "--input", c.getPath("backup")), "run leasekv recover --force")
+	c.requireSuccess("recover", "--force")
+	c.requireRestoredShardOnNewHost()
 }
 
 func TestRecoverOfTheGroupRefusesToCommitFormerHosts(t *testing.T) {
@@ -47,6 +79,27 @@ func TestRecoverOfTheGroupRefusesToCommitFormerHosts(t *testing.T) {
 	c.startMachines("m4")
 	c.requireSuccess("init")
 	c.writeCards(1)
+	c.recoverOnNewHosts()
+}
+
+func TestRecoverOfTheGroupCommitsNewHostsAfterADrain(t *testing.T) {
+	c := startMachines(t, "--shards=4", "127.0.0.1")
+	c.startMachines("m4")
+	c.requireSuccess("init")
+	c.writeCards(1)
+	for _, name := range []string{"m2", "m3"} { // Each shard has a node on one of them.
+		c.requireSuccess("drain", name)
+		c.requireSuccess("drain", "--undo", name)
+	}
+	content, err := os.ReadFile(c.getPath("operator/cluster.toml"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(c.getPath("first/cluster.toml"), content, 0o600))
+	c.recoverOnNewHosts()
+}
+
+// recoverOnNewHosts replaces two of four machines, so that the group and two of four shards lose their majorities.
+func (c *cluster) recoverOnNewHosts() {
+	t := c.t
 	c.replaceMachines("m2", "m3")
 	c.waitForOutput("restart the running machines.*nothing was modified", "recover")
 	require.Contains(t, c.requireFailure("recover", "--force"), "restart the running machines")

@@ -137,10 +137,10 @@ func (d *Document) recordMachines(nodes []topology.Node) {
 	}
 }
 
-// RecordAddresses takes the addresses that the leader of shard uses. Until its first change they come from the cluster files, which may be edited.
+// RecordAddresses takes the addresses that the leader of shard uses. They come from its cluster file, which may be edited, while that has the recorded revision.
 func (d *Document) RecordAddresses(shard int, actual topology.Layout) {
 	recorded := d.FindLayout(shard)
-	if recorded == nil || recorded.Revision.Number > 0 || actual.Revision.Number > 0 {
+	if recorded == nil || recorded.Revision.Number != actual.Revision.Number {
 		return
 	}
 	for index := range recorded.Nodes {

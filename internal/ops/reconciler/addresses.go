@@ -23,7 +23,7 @@ func (r *Reconciler) observeAddresses(ctx context.Context) {
 
 // recordAddresses asks the leader only if this machine's file differs from recorded. The next call repeats what fails.
 func (r *Reconciler) recordAddresses(ctx context.Context, client *adminclient.Client, shard int, recorded topology.Layout) {
-	if recorded.Revision.Number > 0 || recorded.CheckAddresses(client.GetCluster().GetLayout(recorded.Shard)) == nil {
+	if own := client.GetCluster().GetLayout(recorded.Shard); own.Revision.Number != recorded.Revision.Number || recorded.CheckAddresses(own) == nil {
 		return
 	}
 	leader, err := client.FindLeader(ctx, recorded.Shard)
