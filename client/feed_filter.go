@@ -15,16 +15,18 @@ import (
 type feedFilter []filterRule
 
 type filterRule struct {
+	// histories holds those of the scanned records. A recovered, restored or new shard repeats their numbers in another history.
+	histories    []string
 	lastRecord   uint64
 	skippedSlots slot.Set
 }
 
-// formatCursor appends the rules after cursor to it, as in "7-12;500:0-99 200-299", so that a checkpoint retains them.
+// formatCursor appends the rules after cursor to it, as in "7-12;7,9-500:0-99 200-299", so that a checkpoint retains them.
 func (f feedFilter) formatCursor(cursor string) string {
-	recordCount := parseRecordCount(cursor)
+	history, recordCount := parseHistory(cursor), parseRecordCount(cursor)
 	for _, rule := range f {
-		if rule.lastRecord > recordCount {
-			cursor += fmt.Sprintf(";%d:%s", rule.lastRecord, rule.skippedSlots)
+		if rule.lastRecord > recordCount && (recordCount == 0 || slices.Contains(rule.histories, history)) {
+			cursor += fmt.Sprintf(";%s-%d:%s", strings.Join(rule.histories, ","), rule.lastRecord, rule.skippedSlots)
 		}
 	}
 	return cursor
@@ -34,8 +36,9 @@ func (f feedFilter) formatCursor(cursor string) string {
 func parseFilteredCursor(text string) (cursor string, filter feedFilter, err error) {
 	parts := strings.Split(text, ";")
 	for _, part := range parts[1:] {
-		var rule filterRule
-		number, slots, _ := strings.Cut(part, ":")
+		id, slots, _ := strings.Cut(part, ":")
+		histories, number, _ := strings.Cut(id, "-")
+		rule := filterRule{histories: strings.Split(histories, ",")}
 		if rule.lastRecord, err = strconv.ParseUint(number, 10, 64); err == nil {
 			rule.skippedSlots, err = slot.ParseSet(slots)
 		}
@@ -49,8 +52,10 @@ func parseFilteredCursor(text string) (cursor string, filter feedFilter, err err
 
 func (f feedFilter) getSkippedSlots(id string) slot.Set {
 	recordCount := parseRecordCount(id)
-	if index := slices.IndexFunc(f, func(rule filterRule) bool { return rule.lastRecord >= recordCount }); index >= 0 {
-		return f[index].skippedSlots
+	for _, rule := range f {
+		if rule.lastRecord >= recordCount && slices.Contains(rule.histories, parseHistory(id)) {
+			return rule.skippedSlots
+		}
 	}
 	return nil
 }
@@ -146,7 +151,7 @@ func (starts feedStarts) findTrimmedSlots(events []shardEvent) []slot.Set {
 func (starts feedStarts) computeFilters() error {
 	events, trace := starts.listEventsBackwards(), starts.newSlotTrace()
 	addRule := func(start *feedStart, id string) {
-		rule := filterRule{parseRecordCount(id), trace.slots[start.shard]}
+		rule := filterRule{start.histories, parseRecordCount(id), trace.slots[start.shard]}
 		if !start.isFixed() && (len(rule.skippedSlots) > 0 || len(start.filter) > 0) {
 			start.filter = slices.Insert(start.filter, 0, rule)
 		}
@@ -154,6 +159,7 @@ func (starts feedStarts) computeFilters() error {
 	// After a repair, a shard can lose slots without a slots-out, and their new owner can trim its slots-reset.
 	trimmedSlots := starts.findTrimmedSlots(events)
 	for shard, start := range starts {
+		start.addHistory(start.cursor)
 		for other, slots := range trimmedSlots {
 			if other != shard && !start.isFixed() {
 				trace.slots[shard] = computeUnion(trace.slots[shard], slots.ComputeDifference(start.servedSlots))

@@ -73,8 +73,9 @@ type feedStart struct {
 	filter            feedFilter
 	// page, unless nil, follows cursor. A busy shard trims its oldest records before they can be read again.
 	page *FeedBatch
-	// events holds the slot events up to scanCursor.
+	// events holds the slot events up to scanCursor, and histories those of the records up to it.
 	events     []slotEvent
+	histories  []string
 	scanCursor string
 	hasChanged bool
 	// servedSlots was read before the last scan.
@@ -97,10 +98,26 @@ func parseRecordCount(cursor string) uint64 {
 	return recordCount
 }
 
+func parseHistory(cursor string) string {
+	history, _, _ := strings.Cut(cursor, "-")
+	return history
+}
+
+func (s *feedStart) addHistory(cursor string) {
+	if history := parseHistory(cursor); cursor != FeedBeginning && !slices.Contains(s.histories, history) {
+		s.histories = append(s.histories, history)
+	}
+}
+
 func (s *feedStart) isFixed() bool { return s.requested != FeedOldest && s.requested != FeedEnd }
 
+// isSkipped reports whether event was trimmed after its scan. Any other cursor precedes the scan, also if a new shard counts from 1 again.
 func (s *feedStart) isSkipped(event slotEvent) bool {
-	return parseRecordCount(event.id) <= parseRecordCount(s.cursor)
+	return s.requested == FeedOldest && parseRecordCount(event.id) <= parseRecordCount(s.cursor)
+}
+
+func (s *feedStart) isAheadOfScan() bool {
+	return s.requested == FeedOldest && parseRecordCount(s.cursor) > parseRecordCount(s.scanCursor)
 }
 
 // resolveCursor replaces FeedOldest or FeedEnd with the present position. It uses FeedBeginning if no record is trimmed.
@@ -120,8 +137,7 @@ func (s *feedStart) resolveCursor(ctx context.Context, read batchReader) error {
 	}
 	page, err := read(ctx, s.shard, FeedOldest)
 	if s.cursor, s.page = page.Cursor, &page; len(page.Entries) > 0 {
-		history, _, _ := strings.Cut(page.Entries[0].ID, "-")
-		s.cursor = fmt.Sprint(history, "-", parseRecordCount(page.Entries[0].ID)-1)
+		s.cursor = fmt.Sprint(parseHistory(page.Entries[0].ID), "-", parseRecordCount(page.Entries[0].ID)-1)
 	}
 	return err
 }
@@ -141,7 +157,7 @@ func (s *feedStart) scanEvents(ctx context.Context, read batchReader) error {
 			return err
 		}
 		for _, entry := range page.Entries {
-			if !isSlotEvent(entry) {
+			if s.addHistory(entry.ID); !isSlotEvent(entry) {
 				continue
 			}
 			record, err := entry.DecodeRecord()
@@ -208,7 +224,7 @@ func resolveFeedStarts(ctx context.Context, read batchReader, readSlots slotRead
 		if err := visitStarts((*feedStart).resolveCursor); err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(starts, func(s *feedStart) bool { return parseRecordCount(s.cursor) > parseRecordCount(s.scanCursor) }) {
+		if !slices.ContainsFunc(starts, (*feedStart).isAheadOfScan) {
 			return starts, starts.computeFilters()
 		}
 	}

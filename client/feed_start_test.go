@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -187,9 +188,67 @@ func TestFeedFailsIfAFixedCursorPrecedesAMoveWithATrimmedSlotsIn(t *testing.T) {
 	starts, err := resolveFeedStarts(t.Context(), feeds.readBatch, feeds.readSlots, FeedCheckpoint{0: FeedOldest, 1: "7-2"}, 2)
 	require.NoError(t, err)
 	cursor := starts[0].filter.formatCursor("7-1")
-	require.Equal(t, []string{"7-1;3:" + movingSlots.String(), "7-2"}, []string{cursor, starts[1].cursor})
+	require.Equal(t, []string{"7-1;7-3:" + movingSlots.String(), "7-2"}, []string{cursor, starts[1].cursor})
 	_, err = resolveFeedStarts(t.Context(), feeds.readBatch, feeds.readSlots, FeedCheckpoint{0: cursor, 1: FeedOldest}, 2)
 	require.NoError(t, err, "the cursor skips the moved slot")
+}
+
+// A recovered or restored shard repeats the numbers of its discarded records, and a new shard those of a retired one.
+func TestFeedSkipsNoRecordOfAnotherHistory(t *testing.T) {
+	feeds := parseMemoryFeeds("a b c slots-out:1", "slots-in:1 d |*")
+	starts, err := resolveFeedStarts(t.Context(), feeds.readBatch, feeds.readSlots, FeedCheckpoint{0: FeedOldest, 1: FeedOldest}, 2)
+	require.NoError(t, err)
+	resumed, err := newFeedStart(FeedCheckpoint{0: starts[0].filter.formatCursor(starts[0].cursor)}, 0)
+	require.NoError(t, err)
+	for _, filter := range []feedFilter{starts[0].filter, resumed.filter} {
+		entry := feeds.getEntry(0, 1)
+		require.True(t, filter.isSkipped(entry))
+		for _, entry.ID = range []string{"6-2", "8-2"} {
+			batch := FeedBatch{Entries: []FeedEntry{entry}, Cursor: entry.ID}
+			require.Equal(t, batch, filter.filterBatch(batch))
+		}
+	}
+}
+
+func TestFeedSkipsTheRecordsOfEachScannedHistory(t *testing.T) {
+	feeds := parseMemoryFeeds("a b slots-out:1", "slots-in:1 c |*")
+	read := func(ctx context.Context, shard int, cursor string) (FeedBatch, error) {
+		batch, err := feeds.readBatch(ctx, shard, cursor)
+		if batch.Cursor == "7-1" {
+			batch.Cursor, batch.Entries[0].ID = "6-1", "6-1"
+		}
+		return batch, err
+	}
+	starts, err := resolveFeedStarts(t.Context(), read, feeds.readSlots, FeedCheckpoint{0: FeedOldest, 1: FeedOldest}, 2)
+	require.NoError(t, err)
+	cursor := starts[0].filter.formatCursor(starts[0].cursor)
+	for range 2 {
+		resumed, err := newFeedStart(FeedCheckpoint{0: cursor}, 0)
+		require.NoError(t, err)
+		batch, err := read(t.Context(), 0, resumed.cursor)
+		require.NoError(t, err)
+		batch = resumed.filter.filterBatch(batch)
+		require.Equal(t, 1, batch.SkippedCount, cursor)
+		cursor = batch.Cursor
+	}
+}
+
+func TestFeedStartsAtTheEndOfARetiredShardWhoseNumberIsReused(t *testing.T) {
+	feeds := parseMemoryFeeds("k | a slots-out:1", "slots-in:1 b*")
+	readCount := 0
+	read := func(ctx context.Context, shard int, cursor string) (FeedBatch, error) {
+		if shard == 1 {
+			if readCount++; readCount > 100 {
+				return FeedBatch{}, errors.New("the scan repeats without end")
+			} else if cursor == "9-500" {
+				cursor = FeedBeginning
+			}
+		}
+		return feeds.readBatch(ctx, shard, cursor)
+	}
+	starts, err := resolveFeedStarts(t.Context(), read, feeds.readSlots, FeedCheckpoint{0: FeedOldest, 1: "9-500"}, 2)
+	require.NoError(t, err)
+	require.False(t, starts[0].filter.isSkipped(feeds.getEntry(0, 1)))
 }
 
 func TestFeedOfAShardWithoutSlotTableStartsWhileAnotherIsUnavailable(t *testing.T) {
