@@ -7,3 +7,5 @@
 **Fix.** If the document lacks the addresses of a selected shard, the refusal names `leasekv recover --force`, which records them.
 
 **Test.** `TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem`.
+
+**Not fixed.** Until that command runs, `status` with the edited cluster file shows the shard as `ok`. `TestKnownIssueStatusSucceedsWhileNoGatewayReachesAShardRestoredOnNewHosts` shows it.

@@ -6,11 +6,13 @@ import (
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 const newHost = "127.0.0.2"
@@ -58,7 +60,8 @@ func TestRunningMachinesReachAShardThatIsRestoredOnNewHosts(t *testing.T) {
 	require.NotContains(t, c.requireFailure("restore", "--shard=1", "--input", c.getPath("backup")), "recover --force")
 }
 
-func TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem(t *testing.T) {
+// startClusterWithInterruptedRestore returns a cluster whose shard 1 has its data on newHost, which the document lacks.
+func startClusterWithInterruptedRestore(t *testing.T) *cluster {
 	c := startClusterWithReplacedShard(t)
 	ctx, interruptRestore := context.WithCancel(testcluster.NewContext(t))
 	defer interruptRestore()
@@ -68,7 +71,24 @@ func TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem(t *testing.T) {
 	options := backup.Options{Client: c.openStore().GetClient(), Logger: slog.New(slog.DiscardHandler), Concurrency: 1, OnShardCopied: interruptRestore}
 	require.ErrorIs(t, source.RestoreShards(ctx, backup.RestoreOptions{Options: options}, []int{1}), context.Canceled)
 	c.waitForOutput("can lose any one machine", "status")
+	return c
+}
 
+// journal/bugs/interrupted-restore-on-new-hosts-names-no-remedy.md. Remove the test with its row of docs/known-issues.md.
+func TestKnownIssueStatusSucceedsWhileNoGatewayReachesAShardRestoredOnNewHosts(t *testing.T) {
+	c := startClusterWithInterruptedRestore(t)
+	c.waitForReply("OK", c.getGatewayAddress("m2"), "", "SET", "b", "1") // Slot 3300 is in shard 0.
+	connection := respconn.Conn{Address: c.getGatewayAddress("m2")}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // The gateway holds the request for longer.
+	defer cancel()
+	reply, _ := connection.Execute(ctx, "SET", "a", "1") // Slot 15495 is in shard 1.
+	require.NotEqual(t, "OK", string(reply.Bytes))
+	c.waitForOutput(`(?m)^1 .* ok$`, "status")
+}
+
+func TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem(t *testing.T) {
+	c := startClusterWithInterruptedRestore(t)
 	require.Contains(t, c.requireFailure("restore", "--shard=1", "--input", c.getPath("backup")), "run leasekv recover --force")
 	c.requireSuccess("recover", "--force")
 	c.requireRestoredShardOnNewHost()
@@ -111,5 +131,27 @@ func (c *cluster) recoverOnNewHosts() {
 	c.requireSuccess("plan", "wait")
 	for _, node := range c.openStore().GetClient().GetDocument().ListPossibleNodes() {
 		require.Equal(t, node.Machine == "m2" || node.Machine == "m3", node.Host == newHost, "node %d has the host %s", node.ID, node.Host)
+	}
+}
+
+func TestDrainedShardKeepsAHostThatClusterFilesMistype(t *testing.T) {
+	c := startMachines(t, "--shards=1", "127.0.0.1")
+	c.requireSuccess("init")
+	c.requireSuccess("drain", "m1")
+	c.requireSuccess("drain", "--undo", "m1")
+	c.killMachines(firstMachines...)
+	content, err := os.ReadFile(c.getPath("operator/cluster.toml"))
+	require.NoError(t, err)
+	mistyped := regexp.MustCompile(`(name = "m3"\nhost = )"127.0.0.1"`).ReplaceAll(content, []byte(`$1"`+newHost+`"`))
+	require.NotEqual(t, content, mistyped)
+	require.NoError(t, os.WriteFile(c.getPath("first/cluster.toml"), mistyped, 0o600))
+	c.startMachines("m1", "m2")
+	c.waitForReply("OK", c.getGatewayAddress("m1"), "", "SET", "a", "1")
+	c.waitForOutput("group is ready on 2 of 3 machines", "status")
+	for range 10 { // The reconciler compares the addresses once a second.
+		time.Sleep(300 * time.Millisecond)
+		for _, node := range c.getClient().GetDocument().FindLayout(0).Nodes {
+			require.Equal(t, "127.0.0.1", node.Host)
+		}
 	}
 }

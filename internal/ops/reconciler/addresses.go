@@ -30,7 +30,19 @@ func (r *Reconciler) recordAddresses(ctx context.Context, client *adminclient.Cl
 	if err != nil {
 		return
 	}
-	if actual, err := client.FetchLayout(ctx, leader); err == nil && recorded.CheckAddresses(actual) != nil {
+	if actual, err := client.FetchLayout(ctx, leader); err == nil && recorded.CheckAddresses(actual) != nil && canReplaceAddresses(ctx, client, recorded, actual) {
 		_ = r.updateDocument(ctx, func(document *configuration.Document) { document.RecordAddresses(shard, actual) })
 	}
+}
+
+// canReplaceAddresses reports whether the addresses of actual may replace those of recorded. Above revision 0, the document overrides
+// the cluster files of earlier revisions, so every node must respond with those addresses: the leader's file may be mistyped or outdated.
+func canReplaceAddresses(ctx context.Context, client *adminclient.Client, recorded, actual topology.Layout) bool {
+	return recorded.Revision.Number == 0 || adminclient.ForEachNode(actual.Nodes, func(node topology.Node) error {
+		own, err := client.FetchLayout(ctx, node)
+		if err != nil {
+			return err
+		}
+		return own.CheckAddresses(actual)
+	}) == nil
 }
