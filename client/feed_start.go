@@ -116,8 +116,13 @@ func (s *feedStart) isSkipped(event slotEvent) bool {
 	return s.requested == FeedOldest && parseRecordCount(event.id) <= parseRecordCount(s.cursor)
 }
 
+// isAheadOfScan is also true if the oldest record has a history that began after the scan, whose numbers can be lower.
 func (s *feedStart) isAheadOfScan() bool {
-	return s.requested == FeedOldest && parseRecordCount(s.cursor) > parseRecordCount(s.scanCursor)
+	if s.requested != FeedOldest || s.cursor == FeedBeginning {
+		return false
+	}
+	isHistoryNew := len(s.page.Entries) > 0 && !slices.Contains(s.histories, parseHistory(s.cursor))
+	return isHistoryNew || parseRecordCount(s.cursor) > parseRecordCount(s.scanCursor)
 }
 
 // resolveCursor replaces FeedOldest or FeedEnd with the present position. It uses FeedBeginning if no record is trimmed.
@@ -155,6 +160,9 @@ func (s *feedStart) scanEvents(ctx context.Context, read batchReader) error {
 		}
 		if err != nil {
 			return err
+		}
+		if len(page.Entries) > 0 && parseRecordCount(page.Entries[0].ID) <= parseRecordCount(s.scanCursor) { // A new shard continues a retired one's stream.
+			s.events, s.hasChanged = nil, true
 		}
 		for _, entry := range page.Entries {
 			if s.addHistory(entry.ID); !isSlotEvent(entry) {

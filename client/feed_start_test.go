@@ -251,6 +251,46 @@ func TestFeedStartsAtTheEndOfARetiredShardWhoseNumberIsReused(t *testing.T) {
 	require.False(t, starts[0].filter.isSkipped(feeds.getEntry(0, 1)))
 }
 
+// Shard 1 has the history 9 until its retirement, and its successor the history 7. The retirement and the reuse precede each read of the start in turn.
+func TestFeedSkipsNoRecordOfAShardNumberThatIsReusedDuringTheStart(t *testing.T) {
+	const retiredEnd, maxReadCount = "9-3", 12
+	for reuseIndex := range maxReadCount {
+		for retirementIndex := range reuseIndex + 1 {
+			source, predecessor, successor := parseMemoryFeeds("slots-in:1 | k*"), parseMemoryFeeds("", "a b slots-out:1"), parseMemoryFeeds("", "k c")
+			readCount := 0
+			read := func(ctx context.Context, shard int, cursor string) (FeedBatch, error) {
+				if shard == 0 {
+					return source.readBatch(ctx, shard, cursor)
+				}
+				switch readCount++; {
+				case readCount > 100:
+					return FeedBatch{}, errors.New("the scan repeats without end")
+				case readCount <= retirementIndex:
+					batch, err := predecessor.readBatch(ctx, shard, cursor)
+					if batch.Cursor = strings.Replace(batch.Cursor, "7-", "9-", 1); len(batch.Entries) > 0 {
+						batch.Entries[0].ID = batch.Cursor
+					}
+					return batch, err
+				case cursor != retiredEnd && cursor != FeedOldest && parseHistory(cursor) != "7":
+					return FeedBatch{}, ErrFeedTrimmed
+				case readCount <= reuseIndex:
+					return FeedBatch{Shard: shard, Cursor: retiredEnd, CompleteTime: time.Now()}, nil
+				case cursor == retiredEnd:
+					cursor = FeedBeginning
+				}
+				return successor.readBatch(ctx, shard, cursor)
+			}
+			starts, err := resolveFeedStarts(t.Context(), read, source.readSlots, FeedCheckpoint{0: FeedOldest, 1: FeedOldest}, 2)
+			if errors.Is(err, ErrFeedTrimmed) && (retirementIndex == 2 || retirementIndex == 3) { // The retirement has interrupted the first scan.
+				continue
+			}
+			require.NoError(t, err)
+			successor.records[1] = append(successor.records[1], "d")
+			require.False(t, starts[1].filter.isSkipped(successor.getEntry(1, 2)), "retirementIndex %d, reuseIndex %d", retirementIndex, reuseIndex)
+		}
+	}
+}
+
 func TestFeedOfAShardWithoutSlotTableStartsWhileAnotherIsUnavailable(t *testing.T) {
 	feeds := parseMemoryFeeds("a | b", "c", "d | e")
 	starter := feedStarter{
