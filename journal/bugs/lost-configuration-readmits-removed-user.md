@@ -6,6 +6,12 @@ Deleting `configuration/` on every machine has the same effect.
 
 **Cause.** Only the document and the operator's file hold a change of users. A cluster without a document uses each machine's installed `users.toml`, as before `adopt`.
 
-**Open.** No fix was tried, for lack of time. The identity directory records the revision of the users, so a machine could refuse an older file. It would then admit nobody, including the admin who must run `adopt`, until the current file is installed.
+**Fix.** A machine that starts without a document compares its `users.toml` with the revision that its identity directory records. If the file is older, it logs the remedy and stores an unknown minimum revision, as on a restored volume.
+A current file ends that state without a restart. So does any document, because the users of an `adopt` or a `restore` can have a lower revision. Admins keep the admin ports meanwhile.
 
-**Test.** `TestKnownIssueMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser`.
+**Cost.** Such machines serve no user until the operator acts, even if the change that their file lacks has only added a user.
+
+**Open.** The admin and monitor ports admit the admins of the older file. No record remains after `machine reset`, without an identity directory, or if only 0.4.0 has run there.
+A machine that discards its document while it runs is checked only at its next start.
+
+**Tests.** `TestMachinesThatHaveAllLostTheConfigurationRefuseAnOutdatedUsersFile`, `TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser`.

@@ -51,12 +51,14 @@ func TestKnownIssueLaterUsersOfAForkedGroupReadmitARemovedUserUntilRecover(t *te
 }
 
 // journal/bugs/lost-configuration-readmits-removed-user.md
-func TestKnownIssueMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser(t *testing.T) {
+func TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser(t *testing.T) {
 	c, _ := startClusterWithUsers(t, "former")
 	address := c.getGatewayAddress("m1")
 	c.requireSuccess("user", "remove", "former")
-	c.waitForReply("WRONGPASS", address, "former", "PING")
 	c.removePath("configuration", firstMachines...)
+	c.startMachines(firstMachines...)
+	c.waitForReply("TRYAGAIN", address, "former", "SET", "card", "0")
+	c.resetMachines(firstMachines...)
 	c.startMachines(firstMachines...)
 	c.waitForReply("OK", address, "former", "SET", "card", "0")
 }

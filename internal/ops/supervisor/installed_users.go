@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -23,12 +24,36 @@ func (s *supervisor) markUsersUnconfirmed(ctx context.Context) error {
 		if err := cache.CreateUnconfirmedMark(); err != nil {
 			return err
 		}
+		if s.hasOutdatedUsersFile() {
+			minimumRevision = configuration.UnknownUsersRevision
+			s.Logger.Warn("the machine has no configuration, and its users.toml is older than users that it has had, so only admins are admitted, on the admin and monitor ports: "+
+				"install the current users.toml, or run leasekv adopt on the host that has it if every machine has lost the configuration", "file", adminapi.GetSecurityDirectory(s.client.GetCluster()).GetUsersFile())
+		}
 	}
 	s.recordUsersRevision(document)
 	if minimumRevision == cache.LoadMinimumUsersRevision() {
 		return nil
 	}
 	return cache.SaveMinimumUsersRevision(minimumRevision)
+}
+
+// hasOutdatedUsersFile reports whether the installed users.toml is older than the users that the identity directory records.
+func (s *supervisor) hasOutdatedUsersFile() bool {
+	path, found := s.findIdentityFile()
+	if !found {
+		return false
+	}
+	users, _ := adminapi.GetSecurityDirectory(s.client.GetCluster()).ReadUsers() // After an error the revision is 0.
+	return users.GetRevision() < path.LoadUsersRevision()
+}
+
+// findReplacementUsersRevision is fetchMinimumUsersRevision for a machine that has started with an outdated users.toml and no document.
+// Any document replaces that file, because the users of another init, restore or adopt can have a lower revision than the recorded one.
+func (s *supervisor) findReplacementUsersRevision() uint64 {
+	if document := s.document.Load(); document != nil || !s.hasOutdatedUsersFile() {
+		return document.GetUsersRevision()
+	}
+	return configuration.UnknownUsersRevision
 }
 
 // confirmUsers removes the mark of markUsersUnconfirmed once the cluster is known to have no document.

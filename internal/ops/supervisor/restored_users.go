@@ -60,10 +60,13 @@ func (s *supervisor) fetchMinimumUsersRevision(ctx context.Context, cluster *top
 }
 
 // resolveMinimumUsersRevision replaces the unknown minimum of markUsersUnconfirmed.
-func (s *supervisor) resolveMinimumUsersRevision(ctx context.Context) {
-	cache := s.Directory.GetDocumentCache()
-	for cache.LoadMinimumUsersRevision() == configuration.UnknownUsersRevision && clock.SleepUntilDone(ctx, documentPollInterval) {
-		if revision := s.fetchMinimumUsersRevision(ctx, s.cluster.Load()); revision != configuration.UnknownUsersRevision {
+func (s *supervisor) resolveMinimumUsersRevision(ctx context.Context, hasStartedWithDocument bool) {
+	cache, interval, findRevision := s.Directory.GetDocumentCache(), configuration.UsersPollInterval, s.findReplacementUsersRevision
+	if hasStartedWithDocument {
+		interval, findRevision = documentPollInterval, func() uint64 { return s.fetchMinimumUsersRevision(ctx, s.cluster.Load()) }
+	}
+	for cache.LoadMinimumUsersRevision() == configuration.UnknownUsersRevision && clock.SleepUntilDone(ctx, interval) {
+		if revision := findRevision(); revision != configuration.UnknownUsersRevision {
 			if err := cache.SaveMinimumUsersRevision(revision); err != nil {
 				s.Logger.Warn("cannot store the confirmed revision of the users, so the machine admits none", "cause", err)
 				clock.SleepUntilDone(ctx, progressInterval)

@@ -170,7 +170,7 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return nil
 	})
 	group.Go(func() error {
-		s.resolveMinimumUsersRevision(groupContext) // At most one of the two has to wait.
+		s.resolveMinimumUsersRevision(groupContext, document != nil) // The mark stays while the minimum is unknown.
 		s.confirmUsers(groupContext)
 		return nil
 	})
