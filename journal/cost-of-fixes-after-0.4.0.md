@@ -36,6 +36,18 @@ With eda050d1, the steal was at most 0.1 and the lag 0.15 to 0.23. The plain cli
 | Plain clients at any gateway | 0.4.0 | 2.53, 2.27, 2.37 | 7.2, 7.4, 7.5 | 12.4, 12.3, 12.2 |
 | | Fixed | 2.50, 2.50, 2.50 | 8.6, 7.7, 9.1 | 12.0, 12.0, 11.9 |
 
+With f7a52509, which has every fix, the steal was at most 0.1 and the lag 0.15 to 0.23, except in the third run of plain clients on 0.4.0 (0.5 and 0.48).
+The plain clients' ranges overlap, and both builds miss 2 ms there. The routed reads' median p99 was 0.07 ms higher, and the Go client's 0.04 ms lower:
+
+| Route | Build | Read p99 | Debit p99 | Cores |
+|---|---|---|---|---|
+| Go client | 0.4.0 | 1.46, 1.39, 1.42 | 6.5, 6.2, 6.9 | 9.8, 9.7, 9.7 |
+| | Fixed | 1.30, 1.38, 1.39 | 6.4, 5.8, 6.6 | 9.5, 9.5, 9.8 |
+| Routed by the generator | 0.4.0 | 1.18, 1.18, 1.20 | 6.2, 6.3, 6.2 | 10.8, 10.8, 11.0 |
+| | Fixed | 1.18, 1.26, 1.25 | 5.9, 6.9, 6.3 | 10.9, 11.2, 11.4 |
+| Plain clients at any gateway | 0.4.0 | 2.30, 2.46, 2.91 | 7.7, 7.8, 8.8 | 12.4, 12.2, 12.6 |
+| | Fixed | 2.43, 2.56, 2.46 | 7.6, 8.6, 7.8 | 12.4, 12.2, 12.6 |
+
 Two fixes cost other loads much more. Both were measured on a busy host, without alternation.
 
 | Load | 0.4.0 | Fixed | Cause |
