@@ -9,9 +9,9 @@ Deleting `configuration/` on every machine has the same effect.
 **Fix.** A machine that starts without a document compares its `users.toml` with the revision that its identity directory records. If the file is older, it logs the remedy and stores an unknown minimum revision, as on a restored volume.
 A current file ends that state without a restart. So does any document, because the users of an `adopt` or a `restore` can have a lower revision. Admins keep the admin ports meanwhile.
 
-**Cost.** Such machines serve no user until the operator acts, even if the change that their file lacks has only added a user.
+**Cost.** Such machines serve no user until the operator acts, even if the change that their file lacks has only added a user. `status` shows every shard as `ok` meanwhile.
 
 **Open.** The admin and monitor ports admit the admins of the older file. No record remains after `machine reset`, without an identity directory, or if only 0.4.0 has run there.
 A machine that discards its document while it runs is checked only at its next start.
 
-**Tests.** `TestMachinesThatHaveAllLostTheConfigurationRefuseAnOutdatedUsersFile`, `TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser`.
+**Tests.** `TestMachinesThatHaveAllLostTheConfigurationRefuseAnOutdatedUsersFile`, `TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser`, `TestKnownIssueStatusSucceedsWithARevokedSecretAfterTheLossOfTheConfiguration`.

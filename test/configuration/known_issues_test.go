@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
@@ -55,10 +56,28 @@ func TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser
 	c, _ := startClusterWithUsers(t, "former")
 	address := c.getGatewayAddress("m1")
 	c.requireSuccess("user", "remove", "former")
+	c.waitForReply("WRONGPASS", address, "former", "PING")
 	c.removePath("configuration", firstMachines...)
 	c.startMachines(firstMachines...)
 	c.waitForReply("TRYAGAIN", address, "former", "SET", "card", "0")
 	c.resetMachines(firstMachines...)
 	c.startMachines(firstMachines...)
 	c.waitForReply("OK", address, "former", "SET", "card", "0")
+}
+
+// It shows two rows: the admin ports admit a revoked secret, and status succeeds while the gateways admit nobody.
+func TestKnownIssueStatusSucceedsWithARevokedSecretAfterTheLossOfTheConfiguration(t *testing.T) {
+	c, _ := startClusterWithUsers(t, "payments")
+	address := c.getGatewayAddress("m1")
+	c.copyFile("operator/security/admin.secret", "previous.secret")
+	c.requireSuccess("user", "rotate", "admin")
+	c.requireSuccess("user", "revoke-previous", "admin")
+	c.removePath("configuration", firstMachines...)
+	c.startMachines(firstMachines...)
+	c.copyFile("previous.secret", "operator/security/admin.secret")
+	testcluster.WaitUntil(t, func() error {
+		_, err := testcluster.RunCommand(t, c.addFile([]string{"status"})...)
+		return err
+	})
+	c.waitForReply("cannot fetch the current users", address, "payments", "GET", "card")
 }
