@@ -106,3 +106,14 @@ By calculation 24 CPUs need 15 s, and 32 need 11 s. Half the log would save abou
 **No overload outlasted its fault.** All 16.6 million failures were timeouts of 20 s, and 96% of them coincide with a leader's read gap of about that length, usually under a fault that left no majority.
 The largest groups of the rest were the backlog of a power loss that met the next one, and a busy shard whose nodes all lagged.
 The median read was below 100 ms again within 4 s of the last shard's return from each power loss. It was 2 to 3 ms before the first fault, and returned to that in later rounds.
+
+## Two runs of 31 minutes on 32 CPUs
+
+The same command **passed** P1 to P9 at two commits, once each. For three minutes of the second run, a test with three nodes shared the host.
+
+| Commit | Seed | Faults | Checked answers | Failed requests | Longest gap of a leader's reads |
+|---|---|---|---|---|---|
+| a2038bd5 | 595001754 | 4,796 | 805 million | 9.7 million | 31.7 s |
+| 3c86df45 | 3197491137 | 4,264 | 804 million | 9.5 million | 37.2 s |
+
+P5 counts its 2 E from the last fault that may leave no majority, so a gap can be longer. The CPUs and the seeds differ from those of the failed run, so these runs do not show that its misses are fixed.
