@@ -27,6 +27,8 @@ const (
 	FeatureVersionTransactions
 	// FeatureVersionCorrections means that every member has the corrections of release 0.5.0 to the protocol and to the effects of entries.
 	FeatureVersionCorrections
+	// FeatureVersionCuts means that every member has the protocol and the effects of entries of release 0.6.0.
+	FeatureVersionCuts
 	// NewestFeatureVersion is the version that this build supports.
 	NewestFeatureVersion FeatureVersion = iota - 1
 )
