@@ -1,4 +1,4 @@
-# docker build --build-arg VERSION=0.5.0 -t leasekv:0.5.0 .
+# docker build --build-arg VERSION=0.6.0 -t leasekv:0.6.0 .
 FROM golang:1.26.8-bookworm AS build
 ARG VERSION=0.0.0-dev
 WORKDIR /src

@@ -15,7 +15,7 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   containers:
     - name: admin
-      image: leasekv:0.5.0
+      image: leasekv:0.6.0
       workingDir: /home/admin
       # Commands update the cluster file and write secrets, so they need writable copies.
       command: [sh, -c, install -m 600 /etc/leasekv/cluster.toml . && install -D -m 600 -t security /etc/leasekv/security/* && exec sleep infinity]

@@ -68,7 +68,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: leasekv
-          image: leasekv:0.5.0
+          image: leasekv:0.6.0
           # With --join, a pod that the cluster file does not list waits for leasekv member.
           args:
             - machine

@@ -7,7 +7,7 @@ import (
 )
 
 // sourceVersion is the number of the release that this source belongs to.
-const sourceVersion = "v0.5.0"
+const sourceVersion = "v0.6.0"
 
 // releaseVersion is set by packaging/build.sh through the linker's -X flag.
 var releaseVersion string
