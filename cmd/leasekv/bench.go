@@ -23,6 +23,8 @@ The exit status is 1 if an answer was wrong or a request failed. Ctrl-C ends the
 	securityDirectory := command.Flags().String("security-dir", "", "use TLS and AUTH, with ca.pem and the user's secret in `DIR` (see docs/security.md)")
 	settings := console.BindFlags(command.Flags())
 	command.Flags().StringSliceVar(&settings.Options.Gateways, "gateways", nil, "send the load to these gateways (`HOST:PORT`) in turn, as a plain client")
+	command.Flags().IntVar(&settings.Options.PoolCount, "pools", 0, "divide --connections among this many ordinary pools, each to one of --gateways")
+	command.Flags().StringVar((*string)(&settings.Options.PoolOrder), "pool-order", string(bench.PoolLIFO), `idle connection that a pool uses next: "lifo" or "fifo"`)
 	command.Flags().BoolVar(&settings.Options.FollowsFeed, "feed", false, "also consume the change feed, and report its lag")
 	command.Flags().BoolVar(&settings.Options.IsDirect, "direct", false, "send reads to the nodes, as a cluster client, instead of to the leader's gateway, as the Go client")
 	command.Flags().BoolVar(&settings.Options.IsGatewayByShard, "gateway-by-shard", false, "send shard N only to the gateway at index N modulo their count")

@@ -3,6 +3,7 @@ package bench
 import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 // newConn returns a blocking connection with the credentials of the load.
@@ -10,18 +11,18 @@ func (o *Options) newConn(address string) *respconn.Conn {
 	return &respconn.Conn{Address: address, Dial: respconn.NewSecureDialer(respconn.DialTCP, o.GetCredentials)}
 }
 
-// beginAuthentication starts TLS and sends AUTH. The connection counts as dialing until the reply arrives.
-func (c *connection) beginAuthentication() {
-	current, err := c.driver.options.GetCredentials()
+// beginAuthentication starts TLS and sends AUTH. A connection counts as dialing until the reply arrives.
+func (o *Options) beginAuthentication(socket *eventloop.Conn, address string) error {
+	current, err := o.GetCredentials()
 	if err != nil {
-		c.route.HandleClose(err)
-		return
+		return err
 	}
 	if current.TLS != nil {
-		c.socket.ConnectTLS(current.ConfigureTLS(c.route.GetAddress()))
+		socket.ConnectTLS(current.ConfigureTLS(address))
 	}
-	c.isAuthenticating = true
-	c.SendCommand(respconn.ListAuthArguments(current)...)
+	socket.Output = resp.AppendCommand(socket.Output, respconn.ListAuthArguments(current)...)
+	socket.MarkDirty()
+	return nil
 }
 
 func (c *connection) handleAuthReply(input []byte) (consumed int) {

@@ -60,7 +60,10 @@ func (c *connection) finishDial(socket *eventloop.Conn, err error) eventloop.Han
 	c.socket = socket
 	if c.driver.options.GetCredentials != nil {
 		c.route.HandleDialEnd()
-		c.beginAuthentication()
+		c.isAuthenticating = true
+		if err := c.driver.options.beginAuthentication(socket, c.route.GetAddress()); err != nil {
+			c.route.HandleClose(err)
+		}
 	} else {
 		c.route.HandleOpen()
 	}
@@ -96,10 +99,13 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	}
 }
 
-// appendAttempt begins an attempt of routed, and appends its command.
 func (d *loopDriver) appendAttempt(output []byte, routed *routedRequest) []byte {
-	req := &routed.Payload
-	req.isUncertain = routed.IsUncertain
+	routed.Payload.isUncertain = routed.IsUncertain
+	return d.appendRequest(output, &routed.Payload)
+}
+
+// appendRequest begins an attempt of req, and appends its command.
+func (d *loopDriver) appendRequest(output []byte, req *request) []byte {
 	d.beginAttempt(req)
 	switch {
 	case req.op == opRead:
@@ -163,7 +169,7 @@ func (d *loopDriver) finishRequest(req *request, reply *resp.Reply, address stri
 	if d.pendingCount--; reply.Kind == resp.KindError {
 		d.handleFinalError(req, reply.Bytes, address, now)
 	} else if d.completeReply(req, reply, now) {
-		d.routes[req.shard].submitRequest(req, now)
+		d.submitRequest(req, now)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
@@ -150,7 +151,7 @@ func (a *apportioner) takeShare(fraction float64) int {
 func (l *Load) Run(ctx context.Context) (*Result, error) {
 	l.startTime = time.Now()
 	close(l.started)
-	startCPUTime, finishConsumer := getCPUTime(), l.startFeedConsumer(ctx)
+	startCPUTime, startStolenTime, finishConsumer := getCPUTime(), getStolenTime(), l.startFeedConsumer(ctx)
 	err := l.runPhase(PhaseLoad, func() error {
 		group, ctx := errgroup.WithContext(ctx)
 		if l.follower != nil {
@@ -164,6 +165,7 @@ func (l *Load) Run(ctx context.Context) (*Result, error) {
 	l.Stop()
 	result := l.collectResult()
 	result.CPUCores = (getCPUTime() - startCPUTime).Seconds() / l.getTime().Seconds()
+	result.StolenCores = (getStolenTime() - startStolenTime).Seconds() / l.getTime().Seconds()
 	feed, feedErr := finishConsumer()
 	if result.Feed, err = feed, cmp.Or(err, feedErr); err == nil {
 		err = l.runPhase(PhaseReadBack, func() (err error) {
@@ -217,6 +219,8 @@ func (l *Load) Close() {
 	l.drivers, l.cluster = nil, nil
 }
 
+func (l *Load) hasDeduplicatedWrites() bool { return l.hasRequestIDs && l.options.ValueSize == 0 }
+
 func (l *Load) getTime() time.Duration { return time.Since(l.startTime) }
 
 func (l *Load) getEndTime() time.Duration { return time.Duration(l.endTime.Load()) }
@@ -226,4 +230,14 @@ func getCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // cannot fail with these arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// getStolenTime returns the time for which a hypervisor has withheld this host's CPUs, or 0 without /proc/stat.
+func getStolenTime() time.Duration {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := files.Stat() // It is zero after an error.
+	return time.Duration(stat.CPUTotal.Steal * float64(time.Second))
 }

@@ -76,7 +76,7 @@ func TestRatesWarmUpAndBursts(t *testing.T) {
 func TestBurstOfLargeValuesExceedsOneWrite(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions(startMockCluster(t, 1, true, nil), DriverLoop)
-	options.ValueSize, options.KeyCount, options.WriteRate = MaxValueSize, 2000, 0
+	options.ValueSize, options.KeyCount, options.WriteRate = 4096, 2000, 0
 	options.BurstSize, options.BurstInterval = 500, options.Duration*3/4
 	if actual := runCleanLoad(t, options).Writes.Count; actual != int64(options.BurstSize) {
 		t.Errorf("expected %d writes, actual %d", options.BurstSize, actual)
@@ -90,7 +90,7 @@ func TestSecondRunReusesKeys(t *testing.T) {
 	for _, step := range []struct {
 		keyCount, valueSize int
 		expected            int64
-	}{{200, 0, 200}, {200, 0, 0}, {20_000, 0, 19_800}, {1000, MaxValueSize, 1000}, {1000, MaxValueSize, 0}, {1000, MinValueSize, 1000}, {200, 0, 0}} {
+	}{{200, 0, 200}, {200, 0, 0}, {20_000, 0, 19_800}, {1000, 4096, 1000}, {1000, 4096, 0}, {1000, MinValueSize, 1000}, {200, 0, 0}} {
 		options.KeyCount, options.ValueSize, options.Duration = step.keyCount, step.valueSize, 100*time.Millisecond
 		if actual := runCleanLoad(t, options).PreloadedKeyCount; actual != step.expected {
 			t.Errorf("%+v: actual %d preloaded keys", step, actual)
@@ -287,14 +287,16 @@ func TestCancelCountsNoPendingRequestAsFailed(t *testing.T) {
 
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, adjust := range map[string]func(*Options){
-		"read-rate NaN":    func(o *Options) { o.ReadRate = math.NaN() },
-		"read-rate 0":      func(o *Options) { o.ReadRate, o.WriteRate = 0, 0 },
-		"keys 0":           func(o *Options) { o.KeyCount = 0 },
-		"value-size 4097":  func(o *Options) { o.ValueSize = MaxValueSize + 1 },
-		`key-prefix "a"`:   func(o *Options) { o.KeyPrefix = "a" },
-		`key-prefix "{ab`:  func(o *Options) { o.KeyPrefix = "{abcd}" },
-		"driver other":     func(o *Options) { o.Driver = "other" },
-		"connections 1000": func(o *Options) { o.Driver, o.ConnectionCount = DriverClient, 1000 },
+		"read-rate NaN":      func(o *Options) { o.ReadRate = math.NaN() },
+		"read-rate 0":        func(o *Options) { o.ReadRate, o.WriteRate = 0, 0 },
+		"keys 0":             func(o *Options) { o.KeyCount = 0 },
+		"value-size 1048577": func(o *Options) { o.ValueSize = MaxValueSize + 1 },
+		`key-prefix "a"`:     func(o *Options) { o.KeyPrefix = "a" },
+		`key-prefix "{ab`:    func(o *Options) { o.KeyPrefix = "{abcd}" },
+		"pools 5":            func(o *Options) { o.ConnectionCount, o.PoolCount = 10, 5 },
+		"pool-order other":   func(o *Options) { o.PoolOrder = "other" },
+		"driver other":       func(o *Options) { o.Driver = "other" },
+		"connections 1000":   func(o *Options) { o.Driver, o.ConnectionCount = DriverClient, 1000 },
 	} {
 		options := NewDefaultOptions()
 		adjust(&options)

@@ -20,8 +20,10 @@ const (
 	minBacklogLimit = 1 << 16
 	// readConnectionFraction of Options.ConnectionCount carry reads, if there are reads and writes.
 	readConnectionFraction = 0.5
-	deferralDelay          = 20 * time.Microsecond
-	connectTimeout         = 30 * time.Second
+	// maxPoolIssueCount is below the events of one iteration, so that a late loop takes replies as fast as it sends.
+	maxPoolIssueCount = 64
+	deferralDelay     = 20 * time.Microsecond
+	connectTimeout    = 30 * time.Second
 	// spareProcessorCount lets progress reports run while every loop holds a processor.
 	spareProcessorCount = 2
 	// From minRawWaitRate requests a second for each loop, none is idle enough to park. Below it all must
@@ -36,13 +38,16 @@ type loopDriver struct {
 	loop           *eventloop.Loop
 	routes         []*route // by shard; nil for the shards of other threads
 	distinctRoutes []*route
+	pools          *poolSet // replaces the routes if Options.PoolCount is set
 	links          *linkHost
 	monitor        *eventloop.Timer
 	// The routers' clock starts at createTime, and reads loadStartTime when the load's clock starts.
 	createTime    time.Time
 	loadStartTime time.Duration
 
-	isRunning    bool
+	isRunning bool
+	// isPolling replaces every sleep by a poll.
+	isPolling    bool
 	pendingCount int
 	deferred     fifo.Queue[*connection] // were full in the last iteration
 	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
@@ -63,7 +68,7 @@ func (l *Load) createLoopDrivers(ctx context.Context) error {
 	}
 	// Setting even the same value stops the runtime from lowering it to the number of allowed CPUs.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(l.workers)+spareProcessorCount))
-	connections := apportioner{total: l.options.ConnectionCount}
+	connections := apportioner{total: cmp.Or(l.options.PoolCount, l.options.ConnectionCount)} // or their pools
 	var drivers []*loopDriver
 	for index, w := range l.workers {
 		d, err := startLoopDriver(w, index, l.cluster.table, &connections)
@@ -92,7 +97,8 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 	if err != nil {
 		return nil, err
 	}
-	if (w.options.ReadRate+w.options.WriteRate)/float64(len(w.load.workers)) < minRawWaitRate {
+	isBusy := (w.options.ReadRate+w.options.WriteRate)/float64(len(w.load.workers)) >= minRawWaitRate
+	if !isBusy {
 		loop.DisableRawWait()
 	}
 	d := &loopDriver{
@@ -101,35 +107,46 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 		connected: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.links = newLinkHost(d)
-	for index, shard := range w.shards {
-		if len(w.options.Gateways) == 0 {
-			d.distinctRoutes = append(d.distinctRoutes, newRoute(d, table.Shards[shard], w.weights[index], connections))
-		} else if index == 0 {
-			d.distinctRoutes = append(d.distinctRoutes, newRoute(d, table.Shards[shard], w.weight, connections))
-		}
-		d.routes[shard] = d.distinctRoutes[len(d.distinctRoutes)-1]
+	if w.options.PoolCount > 0 {
+		d.pools = newPoolSet(d, connections)
+	} else {
+		d.createRoutes(table, connections)
 	}
 	d.monitor = loop.NewTimer(d.checkRoutes)
 	d.monitor.Reset(0)
 	go func() {
 		defer close(d.stopped)
 		defer loop.Close()
-		if d.loopErr = pinThread(index, w.options.ThreadCount); d.loopErr == nil {
+		var isPinned bool
+		if isPinned, d.loopErr = pinThread(index, w.options.ThreadCount); d.loopErr == nil {
+			// On loopback, a server would pay for waking this thread for most unpipelined replies.
+			d.isPolling = isPinned && isBusy && d.pools != nil
 			d.loopErr = loop.Run(d.issueRequests)
 		}
 	}()
 	return d, nil
 }
 
+func (d *loopDriver) createRoutes(table *routing.Table, connections *apportioner) {
+	for index, shard := range d.shards {
+		if len(d.options.Gateways) == 0 {
+			d.distinctRoutes = append(d.distinctRoutes, newRoute(d, table.Shards[shard], d.weights[index], connections))
+		} else if index == 0 {
+			d.distinctRoutes = append(d.distinctRoutes, newRoute(d, table.Shards[shard], d.weight, connections))
+		}
+		d.routes[shard] = d.distinctRoutes[len(d.distinctRoutes)-1]
+	}
+}
+
 // pinThread binds this goroutine to the CPU at index among those of the process, if there is
 // exactly one for each thread. Otherwise the kernel puts two loops on one CPU for milliseconds at a
 // time (journal/bench-driver.md). The thread ends with the goroutine.
-func pinThread(index, threadCount int) error {
+func pinThread(index, threadCount int) (isPinned bool, err error) {
 	cpus, err := affinity.GetAllowed()
 	if err != nil || cpus.Count() != threadCount {
-		return err
+		return false, err
 	}
-	return affinity.PinGoroutine(affinity.ListCPUs(cpus)[index])
+	return true, affinity.PinGoroutine(affinity.ListCPUs(cpus)[index])
 }
 
 // runLoad does not run on the loop.
@@ -170,7 +187,11 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 	}
 	now, next := d.readClock(), d.getNextTime()
 	var req request
-	for count := 0; next <= now && count < maxIssueCount; count, next = count+1, d.getNextTime() {
+	issueLimit := maxIssueCount
+	if d.pools != nil {
+		issueLimit = maxPoolIssueCount
+	}
+	for count := 0; next <= now && count < issueLimit; count, next = count+1, d.getNextTime() {
 		if d.generateRequest(&req, now) {
 			d.issued = append(d.issued, req)
 		}
@@ -179,8 +200,7 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 		d.beginAttempt(&d.issued[index])
 	}
 	for index := range d.issued {
-		req := &d.issued[index]
-		d.routes[req.shard].submitRequest(req, now)
+		d.submitRequest(&d.issued[index], now)
 	}
 	for range d.deferred.GetLength() {
 		c := d.deferred.Pop()
@@ -196,11 +216,26 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 	if next == never && d.pendingCount == 0 && now >= d.load.getEndTime() {
 		d.loop.Stop()
 	}
+	if d.isPolling {
+		return 0
+	}
 	return min(next-now, maxSleep)
+}
+
+func (d *loopDriver) submitRequest(req *request, now time.Duration) {
+	if d.pools != nil {
+		d.pools.submitRequest(req, now)
+	} else {
+		d.routes[req.shard].submitRequest(req, now)
+	}
 }
 
 func (d *loopDriver) checkRoutes() {
 	isConnected := true
+	if d.pools != nil {
+		d.pools.checkTimeouts()
+		isConnected = d.pools.isConnected()
+	}
 	for _, route := range d.distinctRoutes {
 		for _, router := range route.routers {
 			router.CheckTimeouts()

@@ -47,7 +47,7 @@ var workloads = []Workload{WorkloadDebit, WorkloadAuthorize, WorkloadHold, Workl
 const (
 	MaxKeyCount  = 1 << 30
 	MinValueSize = 16
-	MaxValueSize = 4 << 10
+	MaxValueSize = 1 << 20
 
 	maxRate            = 100_000_000
 	maxThreadCount     = 256
@@ -95,6 +95,8 @@ type Options struct {
 	// WarmUp precedes Duration. Its requests are checked and appear in the Timeline, but not in
 	// Result.Reads and Result.Writes.
 	WarmUp time.Duration `json:"warm_up_ns"`
+	// WarmUpFactor multiplies both rates during the warm-up.
+	WarmUpFactor float64 `json:"warm_up_factor"`
 	// Duration is the measured time. With 0, the load runs until Load.Stop.
 	Duration time.Duration `json:"duration_ns"`
 	// A request fails once it is ReadTimeout or WriteTimeout late. Until then it is retried if
@@ -113,6 +115,8 @@ type Options struct {
 	// HotKeyCount keys receive HotFraction of the requests on top of their Zipf share.
 	HotKeyCount int     `json:"hot_key_count"`
 	HotFraction float64 `json:"hot_fraction"`
+	// HotSlotFraction of the requests go to the keys of one slot, evenly, instead.
+	HotSlotFraction float64 `json:"hot_slot_fraction,omitempty"`
 	// Seed determines the arrival times and which keys are busy.
 	Seed uint64 `json:"seed"`
 
@@ -121,6 +125,10 @@ type Options struct {
 	// Any other value opens that many connections, with at most PipelineDepth unanswered requests on each.
 	ConnectionCount int `json:"connection_count"`
 	PipelineDepth   int `json:"pipeline_depth"`
+	// PoolCount, unless 0, divides the connections among that many ordinary pools, each to one of Gateways.
+	// A request goes to a random pool, and waits there for an idle connection.
+	PoolCount int       `json:"pool_count,omitempty"`
+	PoolOrder PoolOrder `json:"pool_order"`
 
 	// ClientCount Go clients share the requests of DriverClient at random. 0 means 1.
 	ClientCount int `json:"client_count,omitempty"`
@@ -160,6 +168,8 @@ func NewDefaultOptions() Options {
 		Seed:              rand.Uint64N(1 << 53), // exact in a JSON number
 		ThreadCount:       min(8, max(1, runtime.GOMAXPROCS(0)/2)),
 		PipelineDepth:     1,
+		PoolOrder:         PoolLIFO,
+		WarmUpFactor:      1,
 		SeriesInterval:    time.Second,
 		MinGap:            10 * time.Millisecond,
 	}
@@ -208,6 +218,7 @@ func (o *Options) Validate() error {
 	require(o.BurstSize == 0 || o.BurstInterval >= time.Millisecond, "burst-interval", o.BurstInterval, "at least 1ms")
 	require(o.DuplicateFraction >= 0 && o.DuplicateFraction <= 1, "duplicate-fraction", o.DuplicateFraction, "from 0 to 1")
 	require(o.WarmUp >= 0, "warm-up", o.WarmUp, "at least 0")
+	require(o.WarmUpFactor >= 1 && o.WarmUpFactor*max(o.ReadRate, o.WriteRate) <= maxRate || o.WarmUpFactor == 1, "warm-up-factor", o.WarmUpFactor, "at least 1, and keep the rates within %d", maxRate)
 	require(o.Duration >= 0, "duration", o.Duration, "at least 0")
 	require(o.ReadTimeout > 0, "read-timeout", o.ReadTimeout, "positive")
 	require(o.WriteTimeout > 0, "write-timeout", o.WriteTimeout, "positive")
@@ -220,6 +231,7 @@ func (o *Options) Validate() error {
 	require(o.ZipfExponent >= 0 && o.ZipfExponent <= 4, "zipf", o.ZipfExponent, "from 0 to 4")
 	require(o.HotKeyCount >= 0 && o.HotKeyCount <= maxHotKeyCount, "hot-keys", o.HotKeyCount, "from 0 to %d", maxHotKeyCount)
 	require(o.HotFraction >= 0 && o.HotFraction < 1, "hot-fraction", o.HotFraction, "at least 0 and below 1")
+	require(o.HotSlotFraction >= 0 && o.HotSlotFraction < 1, "hot-slot-fraction", o.HotSlotFraction, "at least 0 and below 1")
 	require(o.ThreadCount >= 1 && o.ThreadCount <= maxThreadCount, "threads", o.ThreadCount, "from 1 to %d", maxThreadCount)
 	require(o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, "connections", o.ConnectionCount, "from 0 to %d", maxConnectionCount)
 	require(o.ConnectionCount == 0 || o.Driver == DriverLoop, "connections", o.ConnectionCount, "0 with driver %q", o.Driver)
@@ -227,6 +239,9 @@ func (o *Options) Validate() error {
 	require(o.ClientCount <= 1 || len(o.Gateways) == 0, "clients", o.ClientCount, "1 with gateways")
 	require(o.PipelineDepth >= 1 && o.PipelineDepth <= routing.MaxWindow, "pipeline-depth", o.PipelineDepth, "from 1 to %d", routing.MaxWindow)
 	require(o.PipelineDepth <= 1 || o.ConnectionCount != 0, "pipeline-depth", o.PipelineDepth, "1 unless connections is set")
+	require(o.PoolCount >= 0 && o.PoolCount <= max(o.ConnectionCount, 0), "pools", o.PoolCount, "from 0 to connections %d", o.ConnectionCount)
+	require(o.PoolCount == 0 || len(o.Gateways) > 0 && !o.IsGatewayByShard && o.PipelineDepth == 1, "pools", o.PoolCount, "0 without gateways, or with gateway-by-shard or pipeline-depth")
+	require(o.PoolOrder == PoolLIFO || o.PoolOrder == PoolFIFO, "pool-order", o.PoolOrder, "%q or %q", PoolLIFO, PoolFIFO)
 	require(o.SeriesInterval >= time.Millisecond, "series-interval", o.SeriesInterval, "at least 1ms")
 	require(o.MinGap > 0, "min-gap", o.MinGap, "positive")
 	return errors.Join(errs...)

@@ -42,7 +42,7 @@ type batch struct {
 // visitBatches calls visit concurrently for batches of the keys that isSelected accepts, and adds
 // the number of keys passed, selected or not, to l.visitedKeyCount.
 func (l *Load) visitBatches(ctx context.Context, isSelected func(keyID) bool, visit func(context.Context, *batch) error) error {
-	fullKeyCount := min(maxBatchKeyCount, maxBatchSize/(keySize+l.options.ValueSize))
+	fullKeyCount := min(maxBatchKeyCount, max(maxBatchSize/(keySize+l.options.ValueSize), 1))
 	keyLimit := min(fullKeyCount, int(l.keys.rowCount))
 	// With few keys a slot fills only part of a batch, and more batches run at once.
 	batchCount := batchesPerShard * l.keys.shardCount * (fullKeyCount / keyLimit)

@@ -36,6 +36,8 @@ type Result struct {
 	Lag Percentiles `json:"lag"`
 	// CPUCores is the mean CPU use of this whole process during the load.
 	CPUCores float64 `json:"cpu_cores"`
+	// StolenCores is the mean number of this host's CPUs that a hypervisor withheld during the load.
+	StolenCores float64 `json:"stolen_cores"`
 	// ExpiryDuration runs from the first deadline of WorkloadExpire to the last answer in which a hold was open.
 	ExpiryDuration time.Duration `json:"expiry_duration_ns,omitzero"`
 	// Feed is nil without Options.FollowsFeed.

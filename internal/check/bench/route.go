@@ -66,7 +66,7 @@ func (r *route) submitRequest(req *request, now time.Duration) {
 	}
 	if req.op == opRead {
 		class = routing.Read
-	} else if d.load.hasRequestIDs && d.options.ValueSize == 0 {
+	} else if d.load.hasDeduplicatedWrites() {
 		class = routing.DeduplicatedWrite
 	}
 	if d.options.IsGatewayByShard {

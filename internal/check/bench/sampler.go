@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -56,7 +57,24 @@ func newPopularity(keys *keyspace, options *Options) *popularity {
 			p.tailWeight += current.weight
 		}
 	}
+	if options.HotSlotFraction > 0 {
+		p.addHotSlot(options.HotSlotFraction)
+	}
 	return p
+}
+
+// addHotSlot gives fraction of all requests to the keys of the first column, as ranks before all others.
+func (p *popularity) addHotSlot(fraction float64) {
+	for index := range p.ranges {
+		p.ranges[index].weight *= 1 - fraction
+	}
+	p.tailWeight *= 1 - fraction
+	keys := make([]keyID, min(p.keys.countRows(0), maxHotKeyCount))
+	for row := range keys {
+		keys[row] = p.keys.getKey(0, row)
+	}
+	p.exactKeys = append(keys, p.exactKeys...)
+	p.ranges = append(slices.Repeat([]rankRange{{count: 1, weight: fraction / float64(len(keys))}}, len(keys)), p.ranges...)
 }
 
 // getShardWeights returns the fraction of all requests that each shard receives.

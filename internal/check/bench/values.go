@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
@@ -22,15 +23,15 @@ const (
 	paddingOffsetCount = 4096
 )
 
-// padding supplies the rest of an opaque value, from an offset that depends on the balance.
-var padding = func() []byte {
+// getPadding supplies the rest of an opaque value, from an offset that depends on the balance.
+var getPadding = sync.OnceValue(func() []byte {
 	random := rand.New(rand.NewPCG(1, 1))
 	text := make([]byte, paddingOffsetCount+MaxValueSize)
 	for index := range text {
 		text[index] = keyAlphabet[random.IntN(len(keyAlphabet))]
 	}
 	return text
-}()
+})
 
 // getInitialBalance depends on the slot and the row alone, as the name does, so loads with
 // different key counts agree on it.
@@ -44,7 +45,7 @@ func (k *keyspace) getInitialBalance(key keyID) int64 {
 func (k *keyspace) appendValue(buffer []byte, key keyID, writeCount version, valueSize int) []byte {
 	balance := k.getInitialBalance(key) - int64(writeCount)
 	buffer = strconv.AppendInt(buffer, balance, 10)
-	return append(buffer, padding[balance%paddingOffsetCount:][:max(valueSize-balanceSize, 0)]...)
+	return append(buffer, getPadding()[balance%paddingOffsetCount:][:max(valueSize-balanceSize, 0)]...)
 }
 
 // decodeValue returns the version of a value that appendValue produced for key, with any valueSize.
@@ -57,7 +58,7 @@ func (k *keyspace) decodeValue(key keyID, value []byte) (decoded version, isVali
 		return 0, false
 	}
 	decoded, isValid = k.decodeBalance(key, balance)
-	return decoded, isValid && bytes.HasPrefix(padding[balance%paddingOffsetCount:], value[balanceSize:])
+	return decoded, isValid && bytes.HasPrefix(getPadding()[balance%paddingOffsetCount:], value[balanceSize:])
 }
 
 func (k *keyspace) decodeBalance(key keyID, balance int64) (decoded version, isValid bool) {

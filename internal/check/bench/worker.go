@@ -117,7 +117,11 @@ func newWorker(load *Load, index int, assigned assignment, burstSize int, distri
 }
 
 func (w *worker) advanceArrival(op operation) {
-	if interval := w.random.ExpFloat64() * w.meanIntervals[op]; interval < float64(never/2) {
+	interval := w.random.ExpFloat64() * w.meanIntervals[op]
+	if w.arrivalTimes[op] < w.options.WarmUp {
+		interval /= w.options.WarmUpFactor
+	}
+	if interval < float64(never/2) {
 		w.arrivalTimes[op] += time.Duration(interval + 0.5)
 	} else {
 		w.arrivalTimes[op] = never

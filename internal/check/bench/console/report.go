@@ -85,8 +85,8 @@ func describeShards(result *bench.Result) string {
 
 // WriteChecks writes the generator's own cost, the failures and the checker's verdict.
 func WriteChecks(output io.Writer, result *bench.Result) {
-	fmt.Fprintf(output, "generator: %.1f cores; lag p50 %s, p99 %s, max %s\n",
-		result.CPUCores, FormatLatency(result.Lag.P50), FormatLatency(result.Lag.P99), FormatLatency(result.Lag.Max))
+	fmt.Fprintf(output, "generator: %.1f cores; lag p50 %s, p99 %s, max %s; steal %.1f CPUs\n",
+		result.CPUCores, FormatLatency(result.Lag.P50), FormatLatency(result.Lag.P99), FormatLatency(result.Lag.Max), result.StolenCores)
 	if result.Lag.P99 > maxTrustedLag {
 		fmt.Fprintln(output, "warning:   the generator was late, and the latencies include its lag; it needs idle CPUs of its own")
 	}
