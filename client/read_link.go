@@ -17,8 +17,9 @@ import (
 
 // linkSet holds one read link to each gateway. The zero value is empty.
 type linkSet struct {
-	mutex sync.Mutex
-	links map[string]*readLink
+	mutex  sync.Mutex
+	links  map[string]*readLink
+	meters routing.LinkMeters
 }
 
 // readLink carries the reads of all shards that one machine leads. Its mutex is taken after that of a shard.
@@ -46,6 +47,9 @@ type linkChannel struct {
 
 // EncodeRead implements routing.LinkHost.
 func (*shard) EncodeRead(r *request) (readlink.Operation, []byte) { return r.operation, r.data }
+
+// GetLinkMeters implements routing.LinkHost.
+func (s *shard) GetLinkMeters() *routing.LinkMeters { return &s.client.links.meters }
 
 // BeginWrite implements routing.WriteLinkHost.
 func (*shard) BeginWrite(_ *routing.WriteChannel[*request], routed *routedRequest) (command []byte, user string) {
@@ -175,7 +179,7 @@ func (c *linkChannel) SendRequest(request readlink.Request) bool {
 	l := c.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isClosed || len(l.batch) >= readlink.MaxUnsentSize && request.Operation != readlink.OperationProbe {
+	if l.isClosed || !request.FitsBehind(len(l.batch)) {
 		return false
 	}
 	request.Channel = c.number

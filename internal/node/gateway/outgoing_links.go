@@ -13,6 +13,9 @@ func (b *backend) OpenChannel(channel routing.LinkChannel[*request]) routing.Cha
 	return b.links.OpenChannel(channel)
 }
 
+// GetLinkMeters implements routing.LinkHost.
+func (b *backend) GetLinkMeters() *routing.LinkMeters { return b.links.GetLinkMeters() }
+
 // EncodeRead implements routing.LinkHost.
 func (*backend) EncodeRead(r *request) (readlink.Operation, []byte) { return r.operation, r.data }
 

@@ -25,13 +25,17 @@ type Host[P any] interface {
 // Pool holds one link to each gateway. Its methods must run on the loop.
 type Pool[P any] struct {
 	// Stage is that of the links.
-	Stage eventloop.Stage
-	host  Host[P]
-	links map[string]*link[P]
+	Stage  eventloop.Stage
+	meters routing.LinkMeters
+	host   Host[P]
+	links  map[string]*link[P]
 }
 
 // NewPool returns a Pool without links.
 func NewPool[P any](host Host[P]) *Pool[P] { return &Pool[P]{host: host, links: map[string]*link[P]{}} }
+
+// GetLinkMeters implements that method of routing.LinkHost.
+func (p *Pool[P]) GetLinkMeters() *routing.LinkMeters { return &p.meters }
 
 // FlushLinks sends the buffered requests now.
 func (p *Pool[P]) FlushLinks() {
@@ -155,7 +159,7 @@ func (s *channelSocket[P]) SendRequest(request readlink.Request) bool {
 		return false
 	case s.handshakeCount > 0:
 		s.earlyOutput = readlink.AppendRequest(s.earlyOutput, &request)
-	case s.socket.CountUnsent() >= readlink.MaxUnsentSize && request.Operation != readlink.OperationProbe:
+	case !request.FitsBehind(s.socket.CountUnsent()):
 		return false
 	default:
 		s.socket.Output = readlink.AppendRequest(s.socket.Output, &request)

@@ -74,6 +74,8 @@ const (
 	StatusUnavailable
 	// StatusUncertain means that a write may or may not take effect.
 	StatusUncertain
+	// StatusBusy means that an overload kept the gateway from answering this read. The node would answer no sooner.
+	StatusBusy
 )
 
 // ProcessToken is a random number, other than 0, that identifies one process of a node.
@@ -91,6 +93,11 @@ type Request struct {
 	Window time.Duration
 	// Command is the read in RESP. It is empty for OperationProbe.
 	Command []byte
+}
+
+// FitsBehind reports whether a link with unsentSize bytes of output takes r. Reads leave room for writes.
+func (r *Request) FitsBehind(unsentSize int) bool {
+	return r.Operation == OperationProbe || unsentSize < MaxUnsentSize/2 || r.Operation == OperationWrite && unsentSize < MaxUnsentSize
 }
 
 // Reply answers the request that had Tag.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
@@ -12,24 +13,30 @@ import (
 const (
 	// linkTimeout is the age of an unanswered probe at which its link is closed.
 	linkTimeout = 3 * time.Second
-	// A gateway that still answers keeps the reads until one has waited for maxWaitCheckCount checks, because they cost a
-	// node more. maxChannelWindow bounds the reads from the oldest unanswered one.
-	maxWaitCheckCount, maxChannelWindow = 10, 1 << 16
+	// A read that has waited for maxWaitCheckCount checks on a link that still answers may go to the node, if
+	// fallbackCost answered reads pay for it. It costs the node more, so all others stay.
+	maxWaitCheckCount, fallbackCost = 10, 100
+	// maxChannelWindow bounds the reads from the oldest unanswered one, and MaxWindow the unanswered ones.
+	maxChannelWindow = 1 << 16
 	// probeNumber is the readlink.Tag.Number of every probe. Reads have the numbers below it, in rotation.
 	probeNumber = 1 << 30
 )
 
 // Channel carries the reads of one Router on the read link to the gateway of its leader's machine, which all shards
-// share. It is only a shortcut: every read that it cannot get answered quickly continues on the router's connections.
+// share. Its reads continue on the router's connections if the link is silent or the leader unavailable. In an overload they
+// wait for the link, which is the cheapest path.
 type Channel[P any] struct {
 	router *Router[P]
 	// connection has verified the identity of the node process for which the gateway answers.
 	connection *Connection[P]
 	socket     ChannelSocket
+	meter      *linkMeter
 
 	// inFlight begins with an unanswered read, which removedCount reads precede.
-	inFlight     fifo.Queue[channelRead[P]]
-	removedCount int
+	inFlight                      fifo.Queue[channelRead[P]]
+	removedCount, unansweredCount int
+	// waiting holds the reads for which the link has no room.
+	waiting fifo.Queue[Request[P]]
 
 	lease clientlease.Timer
 	// nextProbe is the last result of lease.PrepareRead. Sending it late or again only shortens the lease.
@@ -43,21 +50,23 @@ type Channel[P any] struct {
 	timer Timer
 	// The first markedCount reads were sent waitCheckCount checks ago.
 	markedCount, waitCheckCount int
-	hasNewReply                 bool // since the last check
+	replyCount                  uint64 // of the whole link, at the last check
 	detector                    overdueDetector
 	checkTime                   time.Duration
-	isCheckScheduled            bool
+	// isBlocked is true if reads were waiting at the last check.
+	isCheckScheduled, isBlocked bool
 }
 
 type channelRead[P any] struct {
 	request    Request[P]
+	sendTime   time.Duration
 	isAnswered bool
 }
 
 // GetAddress implements LinkChannel.
 func (c *Channel[P]) GetAddress() string { return c.connection.gateway.address }
 
-// sendRead reports whether it has sent request. Unlike a node, a gateway cannot make a quorum read, so that takes a lease.
+// sendRead reports whether it has taken request. Unlike a node, a gateway cannot make a quorum read, so that takes a lease.
 func (c *Channel[P]) sendRead(request Request[P]) bool {
 	r := c.router
 	operation, command := r.links.host.EncodeRead(request.Payload)
@@ -65,6 +74,18 @@ func (c *Channel[P]) sendRead(request Request[P]) bool {
 		return false
 	}
 	now := r.host.ReadClock()
+	if !c.prepareReads(now) {
+		return false
+	}
+	if c.waiting.GetLength() > 0 || !c.sendFrame(request, operation, command, now) {
+		c.waiting.Push(request)
+	}
+	c.scheduleCheck(now)
+	return true
+}
+
+// prepareReads sends the probe that is due, and reports whether the channel may carry the reads that were submitted before now.
+func (c *Channel[P]) prepareReads(now time.Duration) bool {
 	probe, isDue := c.lease.PrepareRead(now)
 	if isDue {
 		c.nextProbe = probe
@@ -72,19 +93,48 @@ func (c *Channel[P]) sendRead(request Request[P]) bool {
 	if isDue || !c.isUsable && now-c.probeTime >= c.detector.interval {
 		c.sendProbe(now)
 	}
-	if !c.isUsable || !c.nextProbe.AcceptsLease || c.inFlight.GetLength() >= maxChannelWindow {
-		return false
-	}
+	return c.isUsable && c.nextProbe.AcceptsLease
+}
+
+// sendFrame follows prepareReads, and reports whether the link had room.
+func (c *Channel[P]) sendFrame(request Request[P], operation readlink.Operation, command []byte, now time.Duration) bool {
 	request.leaseWindow = c.lease.GetWindow()
 	number := uint32((c.removedCount + c.inFlight.GetLength()) % probeNumber)
-	if !c.socket.SendRequest(readlink.Request{
+	if !c.nextProbe.AcceptsLease || c.unansweredCount >= MaxWindow || c.inFlight.GetLength() >= maxChannelWindow || !c.socket.SendRequest(readlink.Request{
 		Tag: readlink.Tag{Number: number}, Token: c.connection.gateway.token, Operation: operation, Window: request.leaseWindow, Command: command,
 	}) {
 		return false
 	}
-	c.inFlight.Push(channelRead[P]{request: request})
-	c.scheduleCheck(now)
+	c.inFlight.Push(channelRead[P]{request: request, sendTime: now})
+	c.unansweredCount++
 	return true
+}
+
+// sendWaitingReads sends as many as the link takes, and ends those that are no longer awaited.
+func (c *Channel[P]) sendWaitingReads() {
+	if c.waiting.GetLength() == 0 {
+		return
+	}
+	r, now := c.router, c.router.host.ReadClock()
+	if !c.connection.isActive || !c.prepareReads(now) {
+		c.returnWaitingReads()
+		r.reads.dispatchRequests()
+		return
+	}
+	// A read that the host submits at a failure is younger than now, and so awaits the next call.
+	for count := c.waiting.GetLength(); count > 0 && c.waiting.GetLength() > 0; count-- {
+		switch oldest := c.waiting.Peek(); {
+		case r.host.IsCancelled(&oldest.Payload):
+			r.host.FailRequest(c.waiting.Pop(), context.Canceled)
+		case r.reads.isExpired(oldest, now):
+			r.host.FailRequest(c.waiting.Pop(), r.reads.describeRetryTimeout())
+		default:
+			if operation, command := r.links.host.EncodeRead(oldest.Payload); !c.sendFrame(*oldest, operation, command, now) {
+				return
+			}
+			c.waiting.Pop()
+		}
+	}
 }
 
 // sendProbe does nothing while another probe is unanswered, so reports arrive in the order of their probes.
@@ -100,7 +150,7 @@ func (c *Channel[P]) HandleReply(frame *readlink.Reply, arrivalTime time.Duratio
 	if c.isClosed {
 		return request, false
 	}
-	c.hasNewReply = true
+	c.meter.replyCount.Add(1)
 	isAnswered := frame.Status == readlink.StatusAnswered
 	if isAnswered {
 		var size int
@@ -109,23 +159,40 @@ func (c *Channel[P]) HandleReply(frame *readlink.Reply, arrivalTime time.Duratio
 			return request, false
 		}
 	}
-	if frame.Number == probeNumber {
+	if frame.Number == probeNumber && frame.Status == readlink.StatusBusy {
+		c.isProbing = false
+		return request, false
+	} else if frame.Number == probeNumber {
 		c.handleProbeReply(isAnswered, reply, arrivalTime)
 		return request, false
 	}
-	request, isAwaited := c.takeRead(frame.Number)
+	read, isAwaited := c.takeRead(frame.Number)
 	switch {
 	case !isAwaited:
-	case isAnswered && c.lease.AcceptReply(request.leaseWindow, arrivalTime):
+	case isAnswered && c.lease.AcceptReply(read.request.leaseWindow, arrivalTime):
 		c.router.links.resultCount++
 		c.router.reads.hedges.budget++
-		return request, true
+		c.meter.recordLatency(&c.meter.reads, read.sendTime, arrivalTime)
+		c.sendWaitingReads()
+		return read.request, true
+	case frame.Status == readlink.StatusBusy && !c.admitFallback():
+		c.waiting.Push(read.request)
 	default:
-		c.isUsable = c.isUsable && frame.Status == readlink.StatusDeclined
-		c.returnRead(request)
+		c.isUsable = c.isUsable && (frame.Status == readlink.StatusDeclined || frame.Status == readlink.StatusBusy)
+		c.returnRead(read.request)
 		c.router.reads.dispatchRequests()
 	}
-	return Request[P]{}, false
+	return request, false
+}
+
+// admitFallback reports whether the budget lets one read leave a link that works, and if so charges it.
+func (c *Channel[P]) admitFallback() bool {
+	ledger := &c.router.reads.hedges
+	if ledger.budget < fallbackCost {
+		return false
+	}
+	ledger.budget -= fallbackCost
+	return true
 }
 
 func (c *Channel[P]) handleProbeReply(isAnswered bool, reply *resp.Reply, arrivalTime time.Duration) {
@@ -133,6 +200,7 @@ func (c *Channel[P]) handleProbeReply(isAnswered bool, reply *resp.Reply, arriva
 	if isValid = isValid && isAnswered && c.isProbing; isValid {
 		c.lease.HandleReport(c.probe, report)
 		c.router.links.failureCount = 0
+		c.meter.recordLatency(&c.meter.reads, c.probeTime, arrivalTime)
 	}
 	// A late reply alone does not suspend the channel, because this process may have been paused.
 	isTimely := arrivalTime-c.probeTime <= max(c.detector.getOverdueLatency(), c.router.fallback.detector.getOverdueLatency())
@@ -140,17 +208,16 @@ func (c *Channel[P]) handleProbeReply(isAnswered bool, reply *resp.Reply, arriva
 }
 
 // takeRead returns false for a read that has been returned to the router.
-func (c *Channel[P]) takeRead(number uint32) (request Request[P], isAwaited bool) {
+func (c *Channel[P]) takeRead(number uint32) (read channelRead[P], isAwaited bool) {
 	index := int((number - uint32(c.removedCount)) % probeNumber)
 	if index >= c.inFlight.GetLength() || c.inFlight.PeekAt(index).isAnswered {
-		return request, false
+		return read, false
 	}
-	read := c.inFlight.PeekAt(index)
-	request, read.isAnswered = read.request, true
-	for ; c.inFlight.GetLength() > 0 && c.inFlight.Peek().isAnswered; c.removedCount++ {
+	read, c.inFlight.PeekAt(index).isAnswered = *c.inFlight.PeekAt(index), true
+	for c.unansweredCount--; c.inFlight.GetLength() > 0 && c.inFlight.Peek().isAnswered; c.removedCount++ {
 		c.inFlight.Pop()
 	}
-	return request, true
+	return read, true
 }
 
 // returnRead queues request for the router's connections.
@@ -162,12 +229,30 @@ func (c *Channel[P]) returnRead(request Request[P]) {
 	r.fallback.scheduleCheck()
 }
 
+func (c *Channel[P]) returnOldestRead() {
+	read, _ := c.takeRead(uint32(c.removedCount % probeNumber))
+	c.returnRead(read.request)
+}
+
+func (c *Channel[P]) returnWaitingReads() {
+	for c.waiting.GetLength() > 0 {
+		c.returnRead(c.waiting.Pop())
+	}
+}
+
 // suspendChannel returns all reads to the router.
 func (c *Channel[P]) suspendChannel() {
-	for c.isUsable = false; c.inFlight.GetLength() > 0; c.removedCount++ {
-		if read := c.inFlight.Pop(); !read.isAnswered {
-			c.returnRead(read.request)
-		}
+	for c.isUsable = false; c.inFlight.GetLength() > 0; {
+		c.returnOldestRead()
+	}
+	c.returnWaitingReads()
+	c.router.reads.dispatchRequests()
+}
+
+// returnLateReads returns the marked reads as far as the budget allows, and any that has expired.
+func (c *Channel[P]) returnLateReads(now time.Duration) {
+	for reads := &c.router.reads; c.removedCount < c.markedCount && (reads.isExpired(&c.inFlight.Peek().request, now) || c.admitFallback()); {
+		c.returnOldestRead()
 	}
 	c.router.reads.dispatchRequests()
 }
@@ -179,28 +264,36 @@ func (c *Channel[P]) scheduleCheck(now time.Duration) {
 	}
 }
 
-// checkReads runs once in each detector interval while reads are in flight.
+// checkReads runs once in each detector interval while the channel has reads. A reply for any shard shows that the gateway works.
 func (c *Channel[P]) checkReads() {
-	r, now := c.router, c.router.host.ReadClock()
+	r, now, replyCount := c.router, c.router.host.ReadClock(), c.meter.replyCount.Load()
 	c.isCheckScheduled = false
+	wasBlocked := c.isBlocked
 	if c.waitCheckCount++; c.removedCount >= c.markedCount {
 		c.markedCount, c.waitCheckCount = c.removedCount+c.inFlight.GetLength(), 0
 	}
-	c.detector.recordCheck(0, c.waitCheckCount > 0, c.hasNewReply)
-	c.hasNewReply = false
+	c.isBlocked = c.waiting.GetLength() > 0
+	c.detector.recordCheck(0, c.waitCheckCount > 0 || wasBlocked && c.isBlocked, replyCount != c.replyCount)
+	c.replyCount = replyCount
 	c.detector.raiseInterval(2 * (now - c.checkTime))
-	if c.detector.isOverdue() || c.waitCheckCount >= maxWaitCheckCount {
+	switch {
+	case c.detector.isOverdue():
 		c.suspendChannel()
-	} else if !r.fallback.isScheduled { // Without reads of its own, it would keep the interval of the last overload.
+	case c.waitCheckCount >= maxWaitCheckCount:
+		c.returnLateReads(now)
+	case !r.fallback.isScheduled: // Without reads of its own, it would keep the interval of the last overload.
 		r.fallback.detector.interval = c.detector.interval
 	}
-	if c.inFlight.GetLength() > 0 {
+	if c.sendWaitingReads(); c.inFlight.GetLength()+c.waiting.GetLength() > 0 {
 		c.scheduleCheck(now)
 	}
 }
 
 // checkTimeouts runs every MonitorInterval.
 func (c *Channel[P]) checkTimeouts() {
+	minInterval := c.meter.computeCheckInterval()
+	c.detector.setMinInterval(minInterval)
+	c.router.fallback.detector.setMinInterval(minInterval)
 	if c.probeAge += MonitorInterval; c.isProbing && c.probeAge >= linkTimeout {
 		c.closeLink()
 	} else if !c.connection.isActive {

@@ -21,6 +21,10 @@ type fakeGateway struct {
 	status     readlink.Status
 	freezeTime time.Duration
 	minWindow  time.Duration
+	meters     LinkMeters
+	// computeDelay, unless nil, adds to each round trip. A link with isFull takes only probes.
+	computeDelay func() time.Duration
+	isFull       bool
 	// openCount counts the channels, and resetCount the calls of CloseLink.
 	openCount, resetCount int
 }
@@ -66,16 +70,24 @@ func (*fakeGateway) EncodeRead(payload int) (readlink.Operation, []byte) {
 	return readlink.OperationGet, resp.AppendInteger(nil, int64(payload))
 }
 
+func (g *fakeGateway) GetLinkMeters() *LinkMeters { return &g.meters }
+
 func (g *fakeGateway) CloseLink() { g.resetCount++ }
 func (*fakeGateway) Close()       {}
 
 func (g *fakeGateway) SendRequest(request readlink.Request) bool {
+	if g.isFull && request.Operation != readlink.OperationProbe {
+		return false
+	}
 	s, channel := g.shard, g.channel
 	frame, delay := readlink.Reply{Tag: request.Tag, Status: g.status, Payload: request.Command}, g.requestDelay*time.Duration(request.Number%2)
 	if request.Operation == readlink.OperationProbe {
 		round := uint64(min(s.now, g.freezeTime) / fakeRoundInterval)
 		report := clientlease.Report{Term: 1, NextRound: round + 1, ConfirmedRound: round, Duration: fakeLeaseDuration, MinWindow: g.minWindow}
 		frame.Payload = clientlease.AppendReport(nil, report)
+	}
+	if g.computeDelay != nil {
+		delay = g.computeDelay()
 	}
 	s.scheduleEvent(max(s.now, g.busyUntil)+fakeRoundTrip+delay, func() {
 		var reply resp.Reply
@@ -173,9 +185,4 @@ func TestHeldReadsSendNoLoadToTheNodeWhileTheGatewayAnswers(t *testing.T) {
 		s.advanceClock(time.Millisecond)
 	}
 	require.Equal(t, expectedCount, s.leader.requestCount)
-
-	g.requestDelay = time.Second
-	reads := s.runReads(100 * time.Millisecond)
-	s.runReads(time.Second)
-	require.Less(t, s.getMaxLatency(reads...), 2*maxWaitCheckCount*minCheckInterval)
 }

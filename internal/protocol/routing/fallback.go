@@ -50,7 +50,7 @@ type readFallback[P any] struct {
 }
 
 func (f *readFallback[P]) initialize(router *Router[P]) {
-	f.router, f.candidates, f.detector.interval = router, map[string]*Connection[P]{}, minCheckInterval
+	f.router, f.candidates, f.detector = router, map[string]*Connection[P]{}, newOverdueDetector()
 	f.replicaBudget, f.leaderBudget = newAttemptBudget(replicaBurstCount, maxReplicaProbeDelay), newAttemptBudget(leaderBurstCount, maxLeaderProbeDelay)
 	f.timer = router.host.NewTimer(f.checkReads)
 }
@@ -207,7 +207,7 @@ func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Dur
 	if isAnswering && latency > f.detector.interval/idleLatencyDivisor && !isPreferred {
 		return
 	}
-	if current == nil && f.isOverloaded() && latency > minCheckInterval/idleLatencyDivisor && !f.isOutage() {
+	if current == nil && f.isOverloaded() && latency > f.detector.minInterval/idleLatencyDivisor && !f.isOutage() {
 		f.probeCount = 0 // This replica is alive, so an outage must probe it again.
 		return
 	}

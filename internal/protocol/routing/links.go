@@ -16,6 +16,8 @@ type LinkHost[P any] interface {
 	// OpenChannel adds channel to the link to channel.GetAddress(), which it dials if necessary. The host later calls
 	// HandleClose if the link fails.
 	OpenChannel(channel LinkChannel[P]) ChannelSocket
+	// GetLinkMeters returns the same value to all routers that share the links.
+	GetLinkMeters() *LinkMeters
 	// EncodeRead returns readlink.OperationNone for a read that must go to the node. command is valid until the next call.
 	EncodeRead(payload P) (operation readlink.Operation, command []byte)
 }
@@ -33,7 +35,8 @@ type LinkChannel[P any] interface {
 
 // ChannelSocket is the sending side of a LinkChannel. No method blocks.
 type ChannelSocket interface {
-	// SendRequest sets request.Channel, and reports whether it has buffered request. It always buffers a probe.
+	// SendRequest sets request.Channel, and reports whether it has buffered request. It refuses one if the link is closed or
+	// readlink.Request.FitsBehind is false.
 	SendRequest(request readlink.Request) bool
 	// CloseLink makes the link fail for all its channels.
 	CloseLink()
@@ -92,7 +95,7 @@ func (r *Router[P]) checkChannel() {
 	if l := &r.links; l.channel != nil {
 		l.channel.checkTimeouts()
 	} else if c := r.selectGateway(&l.channelSchedule, &r.reads); c != nil {
-		l.channel = &Channel[P]{router: r, connection: c, detector: overdueDetector{interval: minCheckInterval}}
+		l.channel = &Channel[P]{router: r, connection: c, detector: newOverdueDetector(), meter: r.linkMeters.findMeter(c.gateway.address)}
 		l.channel.lease.Suspension = r.suspension
 		l.channel.timer, l.channel.socket = r.host.NewTimer(l.channel.checkReads), l.host.OpenChannel(l.channel)
 	}

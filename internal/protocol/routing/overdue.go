@@ -28,17 +28,30 @@ func (m *waitMeter) recordCheck(sentCount, answeredCount int) {
 // overdueDetector decides whether the node that receives a shard's reads is overdue. Its interval grows
 // if the replicas or this process are slow too, since other nodes would then answer no sooner.
 type overdueDetector struct {
-	interval time.Duration
+	// minInterval is at least minCheckInterval, and follows the measured round trips.
+	interval, minInterval time.Duration
 	// stallCount counts consecutive checks with pending reads and no result. It covers the reads that are
 	// refused or have no connection.
 	stallCount int
 	waitCount  int // the checks for which a read had waited at the last check
 }
 
+func newOverdueDetector() overdueDetector {
+	return overdueDetector{interval: minCheckInterval, minInterval: minCheckInterval}
+}
+
+// setMinInterval keeps an interval that raiseInterval has lengthened.
+func (d *overdueDetector) setMinInterval(minInterval time.Duration) {
+	if d.interval == d.minInterval {
+		d.interval = minInterval
+	}
+	d.interval, d.minInterval = max(d.interval, minInterval), minInterval
+}
+
 func (d *overdueDetector) isOverdue() bool { return d.waitCount >= overdueCheckCount }
 
 // isSlow reports whether a read is late, or recent ones were.
-func (d *overdueDetector) isSlow() bool { return d.waitCount > 0 || d.interval > minCheckInterval }
+func (d *overdueDetector) isSlow() bool { return d.waitCount > 0 || d.interval > d.minInterval }
 
 func (d *overdueDetector) getOverdueLatency() time.Duration { return overdueCheckCount * d.interval }
 
@@ -49,7 +62,7 @@ func (d *overdueDetector) recordCheck(checkCount int, hasPending, hasResults boo
 	}
 	wasLate := d.waitCount > 0
 	if d.waitCount = max(checkCount, d.stallCount); hasResults && !wasLate && d.waitCount == 0 {
-		d.interval = max(d.interval*3/4, minCheckInterval)
+		d.interval = max(d.interval*3/4, d.minInterval)
 	}
 }
 

@@ -48,6 +48,7 @@ type Router[P any] struct {
 	search               leaderSearch[P]
 	links                routerLinks[P]
 	writeLinks           writeLinks[P]
+	linkMeters           *LinkMeters
 	locator              *Locator
 	suspension           *clientlease.Suspension
 	connections          []*Connection[P] // all that are not closed
@@ -59,7 +60,7 @@ type Router[P any] struct {
 // NewRouter returns a router that assumes that shard.Addresses[0] leads.
 func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
 	r := &Router[P]{host: host, isEager: options.IsEager, shard: ownership{Shard: shard, requestSlotMap: options.RequestSlotMap}, locator: NewLocator(shard.Addresses)}
-	r.suspension = options.Suspension
+	r.suspension, r.linkMeters = options.Suspension, new(LinkMeters)
 	r.reads.initialize(r, options.Reads, ReadTimeout)
 	r.writes.initialize(r, options.Writes, WriteTimeout)
 	r.scans.initialize(r, options.Scans, ReadTimeout)
@@ -69,7 +70,9 @@ func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
 }
 
 // UseLinks lets reads take the read link to the leader's machine, if that has one.
-func (r *Router[P]) UseLinks(host LinkHost[P]) { r.links.host = host }
+func (r *Router[P]) UseLinks(host LinkHost[P]) {
+	r.links.host, r.linkMeters = host, host.GetLinkMeters()
+}
 
 // SubmitRequest queues request, and sends it if a connection takes it.
 func (r *Router[P]) SubmitRequest(request Request[P]) {
@@ -86,7 +89,12 @@ func (r *Router[P]) SubmitRequest(request Request[P]) {
 }
 
 // CountUnsent returns the number of reads, or of writes, that have had no attempt yet.
-func (r *Router[P]) CountUnsent(class Class) int { return r.selectPipeline(class).countUnsent() }
+func (r *Router[P]) CountUnsent(class Class) int {
+	if class == Read && r.links.channel != nil {
+		return r.reads.countUnsent() + r.links.channel.waiting.GetLength()
+	}
+	return r.selectPipeline(class).countUnsent()
+}
 
 // IsConnected reports whether all connections that Options asks for are open.
 func (r *Router[P]) IsConnected() bool { return r.reads.isConnected() && r.writes.isConnected() }

@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// channelWriteTimeout is the age, in whole monitor intervals, at which a write is also sent to the node.
-	channelWriteTimeout = 2 * MonitorInterval
+	// minChannelSilence is the shortest wait without a result, in whole monitor intervals, after which the writes are also
+	// sent to the node. A probe must be answered sooner.
+	minChannelSilence = 2 * MonitorInterval
+	// writeLatencyFactor gives that wait from the link's slowest recent write.
+	writeLatencyFactor = 2
 	// A channel that has had results in stableCheckCount monitor intervals resets the delay before the next one.
 	stableCheckCount = 4
 )
@@ -25,19 +28,20 @@ type WriteLinkHost[P any] interface {
 }
 
 // WriteChannel carries writes to the service of the leader's machine, which appends them to the log without waking the
-// leader (docs/internals/sequencing.md). It ends at the first write that gets no timely result. Each has a request ID,
-// so it can then continue on the router's connections.
+// leader (docs/internals/sequencing.md). It ends at the first declined write, or when its results stop. Each write has a
+// request ID, so it can then continue on the router's connections.
 type WriteChannel[P any] struct {
 	router *Router[P]
 	// connection has verified the identity of the node process for which the service sequences.
 	connection *Connection[P]
 	socket     ChannelSocket
+	meter      *linkMeter
 
 	// inFlight begins with an unanswered write, which removedCount writes precede.
 	inFlight     fifo.Queue[channelWrite[P]]
 	removedCount int
-	// age counts monitor intervals. resultCheckCount of them have had a result.
-	age              time.Duration
+	// age counts monitor intervals. resultCheckCount of them have had a result, the last at resultAge.
+	age, resultAge   time.Duration
 	resultCheckCount int
 	hasNewResult     bool
 	// isUsable is true from the reply to the probe until the first failure.
@@ -49,15 +53,18 @@ type WriteChannel[P any] struct {
 }
 
 type channelWrite[P any] struct {
-	request    Request[P]
-	sendAge    time.Duration
-	isAnswered bool
+	request           Request[P]
+	sendAge, sendTime time.Duration
+	isAnswered        bool
 }
 
 // writeLinks opens the WriteChannel of a Router.
 type writeLinks[P any] struct {
 	host    WriteLinkHost[P] // may be nil
 	channel *WriteChannel[P] // may be nil
+	// timeoutCount counts the channels that have timed out since the last stable one. Each doubles the next timeout,
+	// because a write that times out is not measured.
+	timeoutCount int
 	channelSchedule
 }
 
@@ -81,7 +88,7 @@ func (r *Router[P]) checkWriteChannel() {
 		return
 	}
 	if connection := r.selectGateway(&l.channelSchedule, &r.writes); connection != nil {
-		c := &WriteChannel[P]{router: r, connection: connection, isProbing: true}
+		c := &WriteChannel[P]{router: r, connection: connection, isProbing: true, meter: r.linkMeters.findMeter(connection.gateway.address)}
 		if l.channel, c.socket = c, l.host.OpenChannel(c); !c.sendFrame(readlink.ProbeNumber, 0, "", nil) {
 			c.HandleClose()
 		}
@@ -101,8 +108,8 @@ func (c *WriteChannel[P]) GetAddress() string { return c.connection.gateway.addr
 func (c *WriteChannel[P]) GetToken() readlink.ProcessToken { return c.connection.gateway.token }
 
 func (c *WriteChannel[P]) sendWrite(request Request[P]) bool {
-	r := c.router
-	if !c.isUsable || !c.connection.isActive || r.writes.hasQueued() || c.inFlight.GetLength() >= MaxWindow || r.writes.isExpired(&request, r.host.ReadClock()) {
+	r, now := c.router, c.router.host.ReadClock()
+	if !c.isUsable || !c.connection.isActive || r.writes.hasQueued() || c.inFlight.GetLength() >= MaxWindow || r.writes.isExpired(&request, now) {
 		return false
 	}
 	c.next = request
@@ -113,7 +120,7 @@ func (c *WriteChannel[P]) sendWrite(request Request[P]) bool {
 	// The link outlives the channel, so only the deadline keeps the write from executing after it has failed.
 	deadline := c.connection.deadline.convertTime(request.StartTime + r.writes.getRetryTimeout(request.Class))
 	if c.sendFrame(uint32((c.removedCount+c.inFlight.GetLength())%readlink.ProbeNumber), deadline, user, command) {
-		c.inFlight.Push(channelWrite[P]{request: c.next, sendAge: c.age})
+		c.inFlight.Push(channelWrite[P]{request: c.next, sendAge: c.age, sendTime: now})
 	} else {
 		c.returnWrite(c.next, false)
 		r.writes.dispatchRequests()
@@ -129,14 +136,15 @@ func (c *WriteChannel[P]) sendFrame(number uint32, deadline time.Duration, user 
 // HandleReply implements LinkChannel.
 func (c *WriteChannel[P]) HandleReply(frame *readlink.Reply, _ time.Duration, reply *resp.Reply) (request Request[P], hasResult bool) {
 	isAnswered := frame.Status == readlink.StatusAnswered
-	if frame.Number == readlink.ProbeNumber && c.isProbing {
-		c.isProbing, c.isUsable = false, isAnswered
+	if c.meter.replyCount.Add(1); frame.Number == readlink.ProbeNumber && c.isProbing {
+		c.isProbing, c.isUsable = false, isAnswered && c.age < minChannelSilence
 	}
 	index := int((frame.Number - uint32(c.removedCount)) % readlink.ProbeNumber)
 	if frame.Number == readlink.ProbeNumber || index >= c.inFlight.GetLength() || c.inFlight.PeekAt(index).isAnswered {
 		return request, false
 	}
 	write := c.inFlight.PeekAt(index)
+	sendTime := write.sendTime
 	request, write.isAnswered = write.request, true
 	for ; c.inFlight.GetLength() > 0 && c.inFlight.Peek().isAnswered; c.removedCount++ {
 		c.inFlight.Pop()
@@ -145,7 +153,8 @@ func (c *WriteChannel[P]) HandleReply(frame *readlink.Reply, _ time.Duration, re
 		var size int
 		if *reply, size, _ = resp.ParseReply(frame.Payload); size > 0 && size == len(frame.Payload) {
 			c.router.links.resultCount++
-			c.hasNewResult = true
+			c.hasNewResult, c.resultAge = true, c.age
+			c.meter.recordLatency(&c.meter.writes, sendTime, c.router.host.ReadClock())
 			return request, true
 		}
 	}
@@ -166,7 +175,7 @@ func (c *WriteChannel[P]) returnWrite(request Request[P], mayBeExecuted bool) {
 func (c *WriteChannel[P]) checkTimeouts() {
 	if c.hasNewResult {
 		if c.resultCheckCount++; c.resultCheckCount >= stableCheckCount {
-			c.router.writeLinks.failureCount = 0
+			c.router.writeLinks.failureCount, c.router.writeLinks.timeoutCount = 0, 0
 		}
 	}
 	c.age, c.hasNewResult = c.age+MonitorInterval, false
@@ -174,9 +183,18 @@ func (c *WriteChannel[P]) checkTimeouts() {
 	case c.isProbing && c.age >= linkTimeout:
 		c.socket.CloseLink()
 		c.HandleClose()
-	case oldest != nil && c.age-oldest.sendAge >= channelWriteTimeout, oldest == nil && (!c.connection.isActive || !c.isUsable && !c.isProbing):
+	case oldest != nil && c.age-max(oldest.sendAge, c.resultAge) >= c.computeMaxSilence():
+		c.router.writeLinks.timeoutCount++
+		c.HandleClose()
+	case oldest != nil && c.router.writes.isExpired(&oldest.request, c.router.host.ReadClock()), oldest == nil && (!c.connection.isActive || !c.isUsable && !c.isProbing):
 		c.HandleClose()
 	}
+}
+
+// computeMaxSilence adds one monitor interval to the measured part, because ages are rounded up.
+func (c *WriteChannel[P]) computeMaxSilence() time.Duration {
+	silence := minChannelSilence << min(c.router.writeLinks.timeoutCount, maxChannelDelayShift)
+	return min(max(silence, writeLatencyFactor*c.meter.getWriteLatency()+MonitorInterval), ReadTimeout)
 }
 
 // HandleClose implements LinkChannel.
