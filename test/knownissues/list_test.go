@@ -4,8 +4,6 @@ package knownissues
 var knownIssues = []knownIssue{
 	{script: "block_rollback_across_reboot", variant: "reboot", lacksIdentityFile: true},
 	{script: "block_rollback_across_reboot", variant: "last_second", isRace: true},
-	{script: "mixed_releases_keep_fork", variant: "old_holder", lacksIdentityFile: true},
-	{script: "mixed_releases_keep_fork", variant: "old_fork"},
 	{script: "block_copies_vote_twice", variant: "two_machines"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
@@ -69,5 +67,4 @@ var knownIssues = []knownIssue{
 	{script: "client_refuses_retired_seeds", variant: "default"},
 	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
 	{script: "gateway_refuses_large_evalsha", variant: "default"},
-	{script: "downgraded_gateway_closes_slow_reader", variant: "default"},
 }

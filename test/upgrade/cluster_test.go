@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	releasedBinaryVariable = "LEASEKV_RELEASED_BINARY"
-	fourthReleaseVariable  = "LEASEKV_FOURTH_RELEASE_BINARY"
-	shardCount             = 2
+	// previousReleaseVariable names the release from which a rolling upgrade is supported.
+	previousReleaseVariable = "LEASEKV_FIFTH_RELEASE_BINARY"
+	// thirdReleaseVariable names the last release without payments, machine services and a configuration group.
+	thirdReleaseVariable = "LEASEKV_THIRD_RELEASE_BINARY"
+	shardCount           = 2
 )
 
 var machineNames = []string{"m1", "m2", "m3", "m4", "m5"}
@@ -40,13 +42,11 @@ func getBinaries(t *testing.T, variable string) (released, current binaryPath) {
 	return binaryPath(path), binaryPath(testcluster.GetBinary(t))
 }
 
-// runForEachRelease runs test with the builds of 0.1.0 to 0.4.0.
+// runForEachRelease runs test with the builds of 0.1.0 to 0.5.0.
 func runForEachRelease(t *testing.T, test func(t *testing.T, released, current binaryPath)) {
-	runForReleases(t, test, "LEASEKV_FIRST_RELEASE_BINARY", "LEASEKV_SECOND_RELEASE_BINARY", releasedBinaryVariable, fourthReleaseVariable)
-}
-
-func runForReleases(t *testing.T, test func(t *testing.T, released, current binaryPath), variables ...string) {
-	for _, variable := range variables {
+	for _, variable := range []string{
+		"LEASEKV_FIRST_RELEASE_BINARY", "LEASEKV_SECOND_RELEASE_BINARY", thirdReleaseVariable, "LEASEKV_FOURTH_RELEASE_BINARY", previousReleaseVariable,
+	} {
 		t.Run(variable, func(t *testing.T) {
 			released, current := getBinaries(t, variable)
 			test(t, released, current)

@@ -26,9 +26,9 @@ var (
 		{"DEBIT @card 30 old", "[1 70]"},
 		{"DEBIT @card 80 old-decline", "[0 70]"},
 	}
-	mixedDebit        = exchange{"DEBIT @card 5 mixed", "[1 65]"}
+	lastReleasedDebit = exchange{"DEBIT @card 5 mixed", "[1 65]"}
 	unchangedBalances = exchange{"MGET @card @account @other", "[65 100 nil]"}
-	// newWrites need a feature version that the released build lacks.
+	// newWrites need a feature version that 0.3.0 lacks.
 	newWrites = []exchange{
 		{"AUTHORIZE 2 @card @account 20 hotel HOLD 86400", "[1 20 approved nil [45 80]]"},
 		{"AUTHORIZE 1 @card 10 order HOLD 86400", "[1 10 approved nil [35]]"},
@@ -41,7 +41,7 @@ var (
 	}
 	upgradedExchanges = []exchange{
 		{"DEBIT @card 30 old", "[1 70]"},
-		mixedDebit,
+		lastReleasedDebit,
 		{"DEBIT @card 1 delayed", "[0 41]"},
 		{"DEBIT @card 7 new", "[1 34]"},
 		{"VOID @card new reversal", "[voided 0 7 0 [[@card -7 0 41]]]"},
@@ -53,37 +53,63 @@ var (
 	}
 )
 
-// The replicas compare their state hashes, so the debit in the mixed cluster also shows that it stores no limit.
-func TestPaymentsBeginOnceEveryMachineIsUpgraded(t *testing.T) {
-	released, current := getBinaries(t, releasedBinaryVariable)
+func TestPaymentsApplyToTheDataOfAReleaseWithoutThem(t *testing.T) {
+	released, current := getBinaries(t, thirdReleaseVariable)
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
 	payments := newPaymentChecker(c)
-	payments.requireReplies(releasedExchanges...)
-	for _, machine := range machineNames[1:] {
-		upgradeMachine(c, machine, current)
-	}
-	var printers []*supervisor.Process
-	for _, machine := range []string{machineNames[1], machineNames[0]} {
-		c.transferLeaders(current, machine)
-		payments.requireReplies(mixedDebit)
-		payments.requireRefusals()
-		payments.requireNoFeed(c, machine)
-		printers = append(printers, testcluster.StartCommand(t, "feed", "--config", c.getPath("cluster.toml")))
-	}
-	c.waitForMembers(func(_ int, member memberStatus) error {
-		require.Zero(t, member.Status.Metrics.Events["state-diverged"], "divergences of node %d", member.ID)
-		return nil
-	})
-	upgradeMachine(c, machineNames[0], current)
-	c.waitForNewestFeatureVersion()
+	payments.requireReplies(append(releasedExchanges, lastReleasedDebit, unchangedBalances)...)
+	upgradeAllMachinesAtOnce(c, current)
 	payments.requireUpgraded()
 	crashMachines(c, machineNames...)
 	payments.requireUpgraded()
 	payments.requireFeedOfUpgrade()
-	// Both began before the feed, under leaders of either build.
+}
+
+// The replicas compare their state hashes, so this also shows that both builds apply each payment alike.
+func TestPaymentsAndTheFeedContinueThroughARollingUpgrade(t *testing.T) {
+	released, current := getBinaries(t, previousReleaseVariable)
+	c := startCluster(t, released)
+	c.requireSuccess(released, "init")
+	c.waitForSupportedFeatureVersion()
+	payments := newPaymentChecker(c)
+	payments.requireReplies(exchange{"SETLIMIT @card 100 open", "[100 0 0 100]"})
+	var completed []exchange
+	var printers []*supervisor.Process
+	sendPayments := func(leaderMachine string) {
+		c.transferLeaders(current, leaderMachine)
+		printers = append(printers, testcluster.StartCommand(t, "feed", "--config", c.getPath("cluster.toml")))
+		round := len(printers)
+		available := 101 - round
+		completed = append(completed,
+			exchange{fmt.Sprintf("AUTHORIZE 1 @card 10 order-%d HOLD 86400", round), ledger.Reply(fmt.Sprintf("[1 10 approved nil [%d]]", available-10))},
+			exchange{fmt.Sprintf("CAPTURE @card order-%d 1 shipment-%[1]d MORE", round), ledger.Reply(fmt.Sprintf("[held 1 0 9 [[@card 1 -1 %d]]]", available-10))},
+			exchange{fmt.Sprintf("VOID @card order-%d rest-%[1]d", round), ledger.Reply(fmt.Sprintf("[voided 0 9 0 [[@card 0 -9 %d]]]", available-1))})
+		// The earlier ones are repeats, which return their first replies.
+		payments.requireReplies(completed...)
+		payments.requireReplies(exchange{"GET @card", ledger.Reply(fmt.Sprint(available - 1))})
+		c.waitForCatchUp()
+	}
+	for _, machine := range machineNames[1:3] {
+		upgradeMachine(c, machine, current)
+	}
+	sendPayments(machineNames[1])
+	sendPayments(machineNames[0])
+	for _, machine := range []string{machineNames[0], machineNames[3], machineNames[4]} {
+		upgradeMachine(c, machine, current)
+	}
+	c.waitForNewestFeatureVersion()
+	sendPayments(machineNames[1])
+	crashMachines(c, machineNames...)
+	sendPayments(machineNames[2])
+	c.waitForMembers(func(_ int, member memberStatus) error {
+		require.Zero(t, member.Status.Metrics.Events["state-diverged"], "divergences of node %d", member.ID)
+		return nil
+	})
 	for _, printer := range printers {
-		testcluster.WaitForOutput(t, printer, `"request_id":"late-reversal"`)
+		for round := range printers {
+			testcluster.WaitForOutput(t, printer, fmt.Sprintf(`"request_id":"rest-%d"`, round+1))
+		}
 	}
 }
 
@@ -122,15 +148,6 @@ func (p *paymentChecker) requireReplies(exchanges ...exchange) {
 		}
 		require.Equal(p.t, sent.expected, actual, "%s: error %v", sent.command, err)
 	})
-}
-
-// requireRefusals accepts the errors of both builds. requireUpgraded shows later that no request ID was used up.
-func (p *paymentChecker) requireRefusals() {
-	p.sendCommands(newWrites, func(sent exchange, _ client.Reply, err error) {
-		require.ErrorIs(p.t, err, client.ErrNotExecuted, sent.command)
-		require.ErrorContains(p.t, err, ": ERR ", sent.command)
-	})
-	p.requireReplies(unchangedBalances)
 }
 
 // requireUpgraded may be repeated, because every write has a request ID or is idempotent.

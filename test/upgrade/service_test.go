@@ -12,14 +12,11 @@ import (
 )
 
 func TestUpgradedClusterStartsItsServicesUnderLoad(t *testing.T) {
-	released, current := getBinaries(t, releasedBinaryVariable)
+	released, current := getBinaries(t, thirdReleaseVariable)
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
+	upgradeAllMachinesAtOnce(c, current)
 	load := startLoad(c)
-	for _, machine := range machineNames {
-		upgradeMachine(c, machine, current)
-	}
-	c.waitForNewestFeatureVersion()
 	c.requireSuccess(current, "adopt")
 	c.requireSuccess(current, "setting", "set", fmt.Sprint("gateway_port=", testcluster.ReservePorts(t, len(machineNames))))
 	members, err := topology.LoadCluster(c.getPath("cluster.toml"))

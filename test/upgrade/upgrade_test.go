@@ -1,18 +1,14 @@
 // Package upgrade runs an earlier release and this checkout together, as real processes.
-// Its tests are skipped unless LEASEKV_RELEASED_BINARY names the binary of 0.3.0, and LEASEKV_FOURTH_RELEASE_BINARY that of 0.4.0.
+// A test is skipped unless the variable of its release, such as LEASEKV_FIFTH_RELEASE_BINARY for 0.5.0, names that binary.
 package upgrade
 
 import (
 	"errors"
 	"os"
-	"path/filepath"
-	"regexp"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // compactLogs writes until every member has a snapshot, so that an empty node needs a snapshot transfer.
@@ -70,19 +66,20 @@ func upgradeMachine(c *cluster, machine string, binary binaryPath) {
 	c.waitForCatchUp()
 }
 
-// requireReleasedBackupFailure verifies that a command which cannot read the newest records leaves no backup that looks complete.
-func requireReleasedBackupFailure(c *cluster, released binaryPath) {
-	directory := c.t.TempDir()
-	_, err := c.runCommand(released, "backup", "--output", directory)
-	require.ErrorContains(c.t, err, "snapshot version 4 is not ")
-	require.NoFileExists(c.t, filepath.Join(directory, "manifest.json"))
+// upgradeAllMachinesAtOnce is the upgrade from a release that cannot run beside this one.
+func upgradeAllMachinesAtOnce(c *cluster, binary binaryPath) {
+	for _, machine := range machineNames {
+		c.stopMachine(machine)
+	}
+	for _, machine := range machineNames {
+		c.installBinary(machine, binary)
+		c.startMachine(machine)
+	}
+	c.waitForNewestFeatureVersion()
 }
 
 func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
-	runForReleases(t, upgradeUnderLoadAndFaults, releasedBinaryVariable, fourthReleaseVariable)
-}
-
-func upgradeUnderLoadAndFaults(t *testing.T, released, current binaryPath) {
+	released, current := getBinaries(t, previousReleaseVariable)
 	t.Parallel()
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
@@ -105,7 +102,6 @@ func upgradeUnderLoadAndFaults(t *testing.T, released, current binaryPath) {
 
 	upgradeMachine(c, machineNames[lastIndex], current)
 	c.waitForNewestFeatureVersion()
-	requireReleasedBackupFailure(c, released)
 	injectFaults(c, current, machineNames[0], machineNames[1])
 	c.transferLeaders(released, machineNames[1])
 	crashMachines(c, machineNames...)
@@ -116,10 +112,7 @@ func upgradeUnderLoadAndFaults(t *testing.T, released, current binaryPath) {
 
 // The supervisors keep running the released build, and start nodes from the installed binary.
 func TestUpgradeByRestartCommand(t *testing.T) {
-	runForReleases(t, upgradeByRestartCommand, releasedBinaryVariable, fourthReleaseVariable)
-}
-
-func upgradeByRestartCommand(t *testing.T, released, current binaryPath) {
+	released, current := getBinaries(t, previousReleaseVariable)
 	for name, operatorBinary := range map[string]binaryPath{"released CLI": released, "current CLI": current} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, released)
@@ -144,14 +137,7 @@ func upgradeStoppedCluster(t *testing.T, released, current binaryPath) {
 	load := startLoad(c)
 	compactLogs(c, load)
 	load.stopWorkers()
-	for _, machine := range machineNames {
-		c.stopMachine(machine)
-	}
-	for _, machine := range machineNames {
-		c.installBinary(machine, current)
-		c.startMachine(machine)
-	}
-	c.waitForNewestFeatureVersion()
+	upgradeAllMachinesAtOnce(c, current)
 	load.requireAccounts(c)
 	c.requireSuccess(current, "adopt")
 	c.requireSuccess(current, "drain", machineNames[0])
@@ -160,18 +146,10 @@ func upgradeStoppedCluster(t *testing.T, released, current binaryPath) {
 
 func TestRestoreOfReleasedBackup(t *testing.T) { runForEachRelease(t, restoreReleasedBackup) }
 
-// removeNewSettings lets an earlier release parse the cluster file, so that its request reaches the nodes.
-func removeNewSettings(c *cluster) {
-	path := c.getPath("cluster.toml")
-	content, err := os.ReadFile(path)
-	require.NoError(c.t, err)
-	require.NoError(c.t, os.WriteFile(path, regexp.MustCompile(`(?m)^(gateway_port|min_election_timeout|read_mode) .*$`).ReplaceAll(content, nil), 0o600))
-}
-
 func restoreReleasedBackup(t *testing.T, released, current binaryPath) {
 	source := startCluster(t, released)
 	source.requireSuccess(released, "init")
-	releasedFeatureVersion := source.waitForSupportedFeatureVersion()
+	source.waitForSupportedFeatureVersion()
 	load := startLoad(source)
 	compactLogs(source, load)
 	load.stopWorkers()
@@ -182,11 +160,6 @@ func restoreReleasedBackup(t *testing.T, released, current binaryPath) {
 	}
 
 	target := startCluster(t, current)
-	if releasedFeatureVersion == raft.FeatureVersionBase {
-		removeNewSettings(target)
-		_, err := target.runCommand(released, "restore", "--input", backupDirectory)
-		require.ErrorContains(t, err, "need a leasekv program at least as new as this node")
-	}
 	target.requireSuccess(current, "restore", "--input", backupDirectory)
 	load.requireAccounts(target)
 	target.waitForNewestFeatureVersion()
