@@ -14,6 +14,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -21,6 +22,9 @@ import (
 const (
 	checkpointInterval = time.Second
 	feedWarningDelay   = 10 * time.Second
+	// After an interrupt or an error, the consumer has drainTimeout to read the printed records. The next run repeats the others.
+	drainTimeout      = time.Second
+	drainPollInterval = 10 * time.Millisecond
 )
 
 var feedStarts = map[string]string{"beginning": client.FeedBeginning, "oldest": client.FeedOldest, "end": client.FeedEnd}
@@ -31,11 +35,23 @@ type feedPrinter struct {
 	checkpointPath, start string
 	exitsAtEnd            bool
 
-	output, errorOutput io.Writer
-	checkpoint          checkpointFile
-	// isChanged is true if the checkpoint differs from the file, which was written at saveTime.
-	isChanged bool
-	saveTime  time.Time
+	output      *feedOutput
+	errorOutput io.Writer
+	// checkpoint covers only the records that the consumer has received. undelivered holds the later cursors, in the order of printing.
+	checkpoint  checkpointFile
+	undelivered []printedCursor
+	// printedCursors holds the last cursor of each shard that has returned a batch.
+	printedCursors map[int]string
+	// isChanged is true if the checkpoint differs from the file.
+	isChanged   bool
+	confirmTime time.Time
+}
+
+// printedCursor may enter the checkpoint once the first outputSize bytes of the output are delivered.
+type printedCursor struct {
+	shard      int
+	cursor     string
+	outputSize int64
 }
 
 type checkpointFile struct {
@@ -43,19 +59,23 @@ type checkpointFile struct {
 }
 
 func newFeedCommand() *cobra.Command {
-	var p feedPrinter
+	p := feedPrinter{printedCursors: map[int]string{}}
 	command := &cobra.Command{
 		Use:   "feed",
 		Short: "Print every change of a running cluster as a line of JSON",
 		Long: `Print every change of a running cluster as a line of JSON, in each shard's order.
 
-With --checkpoint, the next run continues after the printed records. After a crash it can repeat
-those of the last second, with the same id. The command waits for unavailable shards, and fails
-if records after the checkpoint are no longer retained or were lost in a recover or restore.`,
+With --checkpoint, the next run continues after the records that were synced to a file, or read
+from a pipe. After a crash it can repeat the last ones, with the same id. The command waits for
+unavailable shards, and fails if records after the checkpoint are no longer retained or were lost
+in a recover or restore.`,
 		Example: "  leasekv feed --config cluster.toml --checkpoint feed.json >> changes.jsonl",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			p.output, p.errorOutput = command.OutOrStdout(), command.ErrOrStderr()
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if p.output, err = openFeedOutput(command.OutOrStdout()); err != nil {
+				return err
+			}
+			p.errorOutput = command.ErrOrStderr()
 			return p.runFeed(command.Context())
 		},
 	}
@@ -89,13 +109,33 @@ func (p *feedPrinter) runFeed(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := errors.Join(p.endPartialLine(), p.saveCheckpoint()); err != nil {
+	if err := p.saveCheckpoint(); err != nil {
 		return err
 	}
-	if err = p.printRecords(ctx, store, warning); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !p.exitsAtEnd {
+	if err = p.printRecords(ctx, store, warning); err == nil {
+		err = p.waitForDelivery(ctx)
+	}
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !p.exitsAtEnd {
 		err = nil
 	}
-	return errors.Join(err, p.saveCheckpoint())
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if drainErr := p.waitForDelivery(drainCtx); err == nil && drainCtx.Err() == nil {
+		return drainErr
+	}
+	return err
+}
+
+// waitForDelivery advances the checkpoint until it covers every printed record.
+func (p *feedPrinter) waitForDelivery(ctx context.Context) error {
+	for {
+		if err := p.advanceCheckpoint(); err != nil || len(p.undelivered) == 0 {
+			return err
+		}
+		if !clock.SleepUntilDone(ctx, drainPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // printRecords stops warning once every shard has answered.
@@ -140,16 +180,37 @@ func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
 	for _, entry := range batch.Entries {
 		lines = appendFeedLine(lines, batch.Shard, entry.ID, entry.Data)
 	}
-	if _, err := p.output.Write(lines); err != nil {
+	if p.checkpointPath == "" {
+		return p.output.writeLines(lines)
+	}
+	if len(lines) > 0 && p.output.kind == outputUnconfirmable {
+		return errOutputUnconfirmable
+	}
+	if err := p.output.writeLines(lines); err != nil {
 		return err
 	}
-	if p.checkpoint.Cursors[batch.Shard] != batch.Cursor {
-		p.checkpoint.Cursors[batch.Shard], p.isChanged = batch.Cursor, true
+	if p.printedCursors[batch.Shard] != batch.Cursor {
+		p.printedCursors[batch.Shard] = batch.Cursor
+		p.undelivered = append(p.undelivered, printedCursor{batch.Shard, batch.Cursor, p.output.writtenSize})
 	}
-	if time.Since(p.saveTime) < checkpointInterval {
+	if time.Since(p.confirmTime) < checkpointInterval {
 		return nil
 	}
-	return p.saveCheckpoint()
+	return p.advanceCheckpoint()
+}
+
+// advanceCheckpoint saves the cursors whose records were delivered.
+func (p *feedPrinter) advanceCheckpoint() error {
+	if p.confirmTime = time.Now(); len(p.undelivered) == 0 {
+		return nil
+	}
+	deliveredSize, err := p.output.confirmDelivery()
+	for ; len(p.undelivered) > 0 && p.undelivered[0].outputSize <= deliveredSize; p.undelivered = p.undelivered[1:] {
+		if next := p.undelivered[0]; p.checkpoint.Cursors[next.shard] != next.cursor {
+			p.checkpoint.Cursors[next.shard], p.isChanged = next.cursor, true
+		}
+	}
+	return errors.Join(err, p.saveCheckpoint())
 }
 
 // resolveOldestCursor saves the position of a shard's first record before that is printed. After a crash, FeedOldest could skip trimmed records.
@@ -169,37 +230,6 @@ func (p *feedPrinter) resolveOldestCursor(batch *client.FeedBatch) error {
 	return p.saveCheckpoint()
 }
 
-// findOutputFile returns nil unless the output is a regular file.
-func (p *feedPrinter) findOutputFile() (file *os.File, size int64) {
-	if file, isFile := p.output.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return file, info.Size()
-		}
-	}
-	return nil, 0
-}
-
-// endPartialLine keeps the first record out of a line that a crash or a full disk has left incomplete.
-func (p *feedPrinter) endPartialLine() error {
-	file, size := p.findOutputFile()
-	if size == 0 {
-		return nil
-	}
-	// The shell opens the output only for writing, and a service manager can pass one that this user may not open.
-	readable, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))
-	if errors.Is(err, fs.ErrPermission) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer readable.Close()
-	var lastByte [1]byte
-	if _, err = readable.ReadAt(lastByte[:], size-1); err == nil && lastByte[0] != '\n' {
-		_, err = file.WriteString("\n")
-	}
-	return err
-}
-
 func (p *feedPrinter) loadCheckpoint() error {
 	data, err := os.ReadFile(p.checkpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -217,17 +247,11 @@ func (p *feedPrinter) loadCheckpoint() error {
 	return nil
 }
 
-// saveCheckpoint first makes the output durable, if that is a file.
 func (p *feedPrinter) saveCheckpoint() error {
 	if p.checkpointPath == "" || !p.isChanged {
 		return nil
 	}
-	p.isChanged, p.saveTime = false, time.Now()
-	if file, _ := p.findOutputFile(); file != nil {
-		if err := file.Sync(); err != nil {
-			return err
-		}
-	}
+	p.isChanged = false
 	data, err := json.Marshal(p.checkpoint)
 	if err != nil {
 		return err

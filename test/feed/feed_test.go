@@ -146,3 +146,22 @@ func TestCommandContinuesFromItsCheckpointAfterACrashOfTheCluster(t *testing.T) 
 	require.NoError(t, os.WriteFile(checkpointPath, nil, 0o600))
 	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, arguments...), "is not a checkpoint")
 }
+
+func TestInterruptedCommandRepeatsTheRecordsThatRemainedInItsPipe(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{ShardCount: 1})
+	arguments := []string{"feed", "--data-dir", string(f.Directory), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint.json")}
+	f.executeCommands("SET unread 1")
+	command := exec.CommandContext(testcluster.NewContext(t), testcluster.GetBinary(t), arguments...)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.NoError(t, command.Wait())
+
+	arguments = append(arguments, "--exit-at-end")
+	require.Contains(t, testcluster.RequireSuccess(t, arguments...), `"key":"unread"`)
+	require.NotContains(t, testcluster.RequireSuccess(t, arguments...), `"key":"unread"`)
+}
