@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -96,13 +97,24 @@ func (f *archiverFlags) runArchiver(ctx context.Context, command *cobra.Command)
 }
 
 func newArchiveCheckCommand() *cobra.Command {
-	var flags archiveFlags
+	var (
+		flags    archiveFlags
+		gapTexts []string
+	)
 	command := &cobra.Command{
 		Use:     "check --archive LOCATION",
 		Short:   "Verify an archive, and list the times that it can restore",
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
+			acceptedGaps := map[archive.Interval]bool{}
+			for _, text := range gapTexts {
+				gap, err := archive.ParseInterval(text)
+				if err != nil {
+					return fmt.Errorf("--accept-gap: %w", err)
+				}
+				acceptedGaps[gap] = true
+			}
 			source, err := flags.openArchive()
 			if err != nil {
 				return err
@@ -111,19 +123,31 @@ func newArchiveCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "read %d base backups and %d segments of %v\n", report.BaseCount, report.SegmentCount, report.Source)
-			for _, interval := range report.Restorable {
-				fmt.Fprintf(command.OutOrStdout(), "restorable from %v to %v\n", interval.First, interval.Last)
-			}
-			if len(report.Restorable) == 0 {
-				err = errors.New("there is no time at which every shard can be restored")
-			}
-			return errors.Join(append(report.Problems, err)...)
+			return printArchiveReport(command.OutOrStdout(), report, acceptedGaps)
 		},
 	}
 	flags.registerReaderFlags(command)
+	command.Flags().StringSliceVar(&gapTexts, "accept-gap", nil, "do not fail because of the gap `FIRST/LAST`, as an earlier check has printed it; repeatable")
 	markFlagsRequired(command, "archive")
 	return command
+}
+
+// printArchiveReport returns the problems of report, and an error for each gap that is not in acceptedGaps.
+func printArchiveReport(output io.Writer, report *archive.Report, acceptedGaps map[archive.Interval]bool) error {
+	fmt.Fprintf(output, "read %d base backups and %d segments of %v\n", report.BaseCount, report.SegmentCount, report.Source)
+	for _, interval := range report.Restorable {
+		fmt.Fprintf(output, "restorable from %v to %v\n", interval.First, interval.Last)
+	}
+	problems := report.Problems
+	if len(report.Restorable) == 0 {
+		problems = append(problems, errors.New("there is no time at which every shard can be restored"))
+	}
+	for _, gap := range report.Gaps {
+		if !acceptedGaps[gap] {
+			problems = append(problems, fmt.Errorf("the archive has a gap, whose times cannot be restored: to accept it, pass --accept-gap %v", gap))
+		}
+	}
+	return errors.Join(problems...)
 }
 
 func newArchiveFeedCommand() *cobra.Command {

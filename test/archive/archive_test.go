@@ -69,15 +69,29 @@ func parseLastTime(output string) (parsed time.Time) {
 }
 
 // waitUntilArchived returns a restorable time that follows every earlier write, and the output of archive check.
-func (f *fixture) waitUntilArchived() (timeText, output string) {
+func (f *fixture) waitUntilArchived(checkFlags ...string) (timeText, output string) {
 	target := time.Now().Add(time.Millisecond)
 	testcluster.WaitUntil(f.t, func() (err error) {
-		if output, err = testcluster.RunCommand(f.t, append([]string{"archive", "check"}, f.archiveFlags...)...); err != nil || parseLastTime(output).Before(target) {
+		if output, err = testcluster.RunCommand(f.t, slices.Concat([]string{"archive", "check"}, f.archiveFlags, checkFlags)...); err != nil || parseLastTime(output).Before(target) {
 			return fmt.Errorf("expected an archive up to %v, actual: %s", target, output)
 		}
 		return nil
 	})
 	return target.Format(time.RFC3339Nano), output
+}
+
+// waitForGap returns the flag that accepts the only gap of the archive, once a new base has ended that gap.
+func (f *fixture) waitForGap() (acceptFlag string) {
+	testcluster.WaitUntil(f.t, func() error {
+		output, err := testcluster.RunCommand(f.t, append([]string{"archive", "check"}, f.archiveFlags...)...)
+		match := regexp.MustCompile(`--accept-gap (\S+Z/\S+Z)`).FindStringSubmatch(output)
+		if err == nil || match == nil {
+			return fmt.Errorf("expected a failure that names a gap, actual: %s", output)
+		}
+		acceptFlag = "--accept-gap=" + match[1]
+		return nil
+	})
+	return acceptFlag
 }
 
 const initialBalance = 1_000_000_000
@@ -161,7 +175,8 @@ func TestGapSeparatesRestorableTimes(t *testing.T) {
 	gapTime := time.Now().Format(time.RFC3339Nano)
 	archiver = f.startArchiver("--metrics-listen", address)
 	require.Contains(t, archiver.GetOutput(), "FEEDTRIMMED")
-	afterTime, output := f.waitUntilArchived()
+	afterTime, output := f.waitUntilArchived(f.waitForGap())
+	testcluster.RequireFailure(t, "archive", "check", "--archive", location, "--accept-gap", beforeTime+"/latest")
 	require.Equal(t, 2, strings.Count(output, "restorable from"), output)
 	response, err := http.Get("http://" + address + "/metrics")
 	require.NoError(t, err)

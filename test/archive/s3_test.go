@@ -3,6 +3,7 @@ package archive_test
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -73,18 +74,17 @@ func checkStoreContract(t *testing.T, location string, options objectstore.S3Opt
 	actual, err := store.ListObjects(t.Context(), "d", "d/1")
 	require.NoError(t, err)
 	require.Equal(t, []string{"d/2", "d/4"}, actual)
-	if lister, canList := store.(objectstore.RevisionLister); options.Endpoint != "" {
-		require.True(t, canList)
-		before, err := lister.ListRevisions(t.Context(), "d", "d/1")
-		require.NoError(t, err)
-		require.NoError(t, store.DeleteObject(t.Context(), "d/4"))
-		require.NoError(t, store.CreateObject(t.Context(), "d/4", strings.NewReader("else"), 4))
-		after, err := lister.ListRevisions(t.Context(), "d", "d/1")
-		require.NoError(t, err)
-		require.Len(t, after, 2)
-		require.Equal(t, before["d/2"], after["d/2"])
-		require.NotEqual(t, before["d/4"], after["d/4"])
-	}
+	require.NoError(t, objectstore.ProbeExclusiveCreation(t.Context(), store))
+
+	expected := strings.Repeat("0123456789", 1_700_000) // Two parts.
+	require.NoError(t, store.CreateObject(t.Context(), "e/6", strings.NewReader(expected), -1))
+	require.ErrorIs(t, store.CreateObject(t.Context(), "e/6", strings.NewReader("else"), -1), fs.ErrExist)
+	input, err := store.OpenObject(t.Context(), "e/6")
+	require.NoError(t, err)
+	defer input.Close()
+	content, err := io.ReadAll(input)
+	require.NoError(t, err)
+	require.True(t, expected == string(content), "the object has %d bytes", len(content))
 }
 
 func TestStoresKeepOneContract(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/objectstore"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -90,10 +91,17 @@ func (a *Archiver) RunUntilDone(ctx context.Context) error {
 	return group.Wait()
 }
 
+// storeFirstSegment refuses a store whose conditional writes do not exclude a second archiver.
 func (a *Archiver) storeFirstSegment(ctx context.Context) error {
-	err := a.flushSegment(ctx, false)
-	if errors.Is(err, syscall.ENOSPC) && a.deleteExpired(ctx) == nil {
+	storeSegment := func() error {
+		if err := objectstore.ProbeExclusiveCreation(ctx, a.writer.Store); err != nil {
+			return err
+		}
 		return a.flushSegment(ctx, false)
+	}
+	err := storeSegment()
+	if errors.Is(err, syscall.ENOSPC) && a.deleteExpired(ctx) == nil {
+		return storeSegment()
 	}
 	return err
 }
@@ -287,9 +295,8 @@ func (a *Archiver) deleteExpired(ctx context.Context) error {
 }
 
 func (a *Archiver) watchForLosses(ctx context.Context) {
-	audit := overwriteAudit{writer: a.writer}
 	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, min(retentionInterval, a.Retention)) {
-		if err := errors.Join(a.writer.findLostSegments(ctx), a.writer.forgetMissingBases(ctx), audit.findGaps(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(a.writer.findLostSegments(ctx), a.writer.forgetMissingBases(ctx)); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("the check for lost objects has failed", "error", err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -17,12 +18,28 @@ import (
 // Interval includes both of its times.
 type Interval struct{ First, Last Time }
 
+// String returns an input of ParseInterval.
+func (i Interval) String() string { return i.First.String() + "/" + i.Last.String() }
+
+// ParseInterval accepts two inputs of ParseTime with a slash between them.
+func ParseInterval(text string) (Interval, error) {
+	firstText, lastText, hasSlash := strings.Cut(text, "/")
+	if !hasSlash {
+		return Interval{}, fmt.Errorf("the interval %q must have the form FIRST_TIME/LAST_TIME", text)
+	}
+	first, firstErr := ParseTime(firstText)
+	last, lastErr := ParseTime(lastText)
+	return Interval{first, last}, errors.Join(firstErr, lastErr)
+}
+
 // Report is the result of CheckObjects.
 type Report struct {
 	Source
 	BaseCount, SegmentCount int
 	// Restorable is in order of time.
 	Restorable []Interval
+	// Gaps holds the times between those of Restorable. The last ends at Latest if no further segment can end it, but only a new base.
+	Gaps []Interval
 	// Problems describes the objects that are damaged or missing, or that need Identities.
 	Problems []error
 }
@@ -108,6 +125,13 @@ func (a *Archive) checkListedObjects(ctx context.Context, ids []baseID) (*Report
 	for _, group := range groups {
 		report.Restorable = intersectIntervals(report.Restorable, mergeIntervals(group.intervals))
 	}
+	for index, interval := range report.Restorable {
+		if index+1 < len(report.Restorable) {
+			report.Gaps = append(report.Gaps, Interval{interval.Last + 1, report.Restorable[index+1].First - 1})
+		} else if slices.ContainsFunc(groups, func(group slotGroup) bool { return group.hasEnded }) {
+			report.Gaps = append(report.Gaps, Interval{interval.Last + 1, Latest})
+		}
+	}
 	return report, nil
 }
 
@@ -117,6 +141,8 @@ type slotGroup struct {
 	intervals []Interval
 	// A restore uses the newest confirmed base up to its time, so an older one matters only until limit.
 	limit Time
+	// hasEnded is that of the lineage of the newest base.
+	hasEnded bool
 }
 
 // addLineage takes the lineages of the bases, newest first. It divides the groups that l covers in part.
@@ -126,12 +152,15 @@ func addLineage(groups []slotGroup, l lineage) []slotGroup {
 			continue
 		}
 		if rest := group.slots.ComputeDifference(l.slots); len(rest) > 0 {
-			groups = append(groups, slotGroup{rest, slices.Clone(group.intervals), group.limit})
+			groups = append(groups, slotGroup{rest, slices.Clone(group.intervals), group.limit, group.hasEnded})
+		}
+		if group.limit == Latest {
+			group.hasEnded = l.hasEnded
 		}
 		if last := min(l.completeTime, group.limit); last >= l.base.time {
 			group.intervals = append(group.intervals, intersectIntervals([]Interval{{l.base.time, last}}, complementIntervals(l.unproven))...)
 		}
-		groups[index] = slotGroup{group.slots.ComputeIntersection(l.slots), group.intervals, min(group.limit, l.base.time-1)}
+		groups[index] = slotGroup{group.slots.ComputeIntersection(l.slots), group.intervals, min(group.limit, l.base.time-1), group.hasEnded}
 	}
 	return groups
 }

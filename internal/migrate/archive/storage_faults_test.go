@@ -6,10 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -150,61 +148,11 @@ func (s overwritingStore) CreateObject(ctx context.Context, name string, input i
 	return errors.Join(s.DeleteObject(ctx, name), s.Store.CreateObject(ctx, name, input, size))
 }
 
-func TestSecondWriterIsDetectedWithoutConditionalWrites(t *testing.T) {
+func TestArchiverRefusesAStoreWithoutConditionalWrites(t *testing.T) {
 	h := newHarness(t)
 	h.Store = overwritingStore{h.Store}
-	h.synchronizeArchive(0)
-	first := h.writer
-	h.restartWriter()
-	h.synchronizeArchive(0)
-	h.writer = first
-	require.ErrorIs(t, first.storeSegment(h.ctx, h.takeSegment()), errOtherWriter)
-}
-
-// racingStore stands for a segment that the other writer stores just after the check for it.
-type racingStore struct {
-	objectstore.Store
-	harness *harness
-}
-
-func (s racingStore) CheckObject(ctx context.Context, name string) error {
-	if name == formatSegmentName(s.harness.writer.lastSegment+1) {
-		return fs.ErrNotExist
+	require.ErrorIs(t, (&Archiver{writer: h.writer}).storeFirstSegment(h.ctx), objectstore.ErrOverwrites)
+	for name := range h.store.Range {
+		t.Errorf("the refused archiver has left the object %s", name)
 	}
-	return s.Store.CheckObject(ctx, name)
-}
-
-// The refusals are the known issue of journal/bugs/archivers-overwrite-segments.md. No restore may be wrong.
-func TestKnownIssueRacingWritersLeaveGapsWithoutConditionalWrites(t *testing.T) {
-	restoredCount, refusedCount := 0, 0
-	for seed := range uint64(40) {
-		h, random := newHarness(t), rand.New(rand.NewPCG(seed, 0))
-		h.Store = racingStore{overwritingStore{h.Store}, h}
-		h.setValue("a", "0")
-		h.setValue("b", "0")
-		first := h.writer
-		if seed%2 == 0 { // The second writer continues the chains of the first.
-			h.synchronizeArchive(0)
-		}
-		h.restartWriter()
-		writers, expected := []*writer{first, h.writer}, map[Time][]uint64{}
-		for step := range 30 {
-			if h.writer = writers[random.IntN(2)]; random.IntN(3) == 0 {
-				h.setValue([]string{"a", "b"}[random.IntN(2)], strconv.Itoa(step))
-			}
-			h.synchronizeArchive(h.now - Time(random.IntN(20)))
-			expected[h.now] = h.getHashes()
-		}
-		for target, hashes := range expected {
-			if actual, err := h.restoreHashes(target); err != nil {
-				refusedCount++
-			} else {
-				restoredCount++
-				require.Equal(t, hashes, actual, "seed %d, time %v", seed, target)
-			}
-		}
-	}
-	t.Logf("%d times were restored, and %d refused", restoredCount, refusedCount)
-	require.Positive(t, restoredCount)
-	require.Positive(t, refusedCount)
 }

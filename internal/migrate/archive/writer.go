@@ -299,11 +299,7 @@ func (w *writer) storeSegment(ctx context.Context, s *encodedSegment) error {
 	if err := w.checkLastSegment(ctx); err != nil {
 		return err
 	}
-	// An S3 service that ignores If-None-Match would overwrite the segment of another writer.
-	err := fs.ErrExist
-	if w.Store.CheckObject(ctx, s.name) != nil {
-		err = w.Store.CreateObject(ctx, s.name, bytes.NewReader(s.data.Bytes()), int64(s.data.Len()))
-	}
+	err := w.Store.CreateObject(ctx, s.name, bytes.NewReader(s.data.Bytes()), int64(s.data.Len()))
 	if errors.Is(err, fs.ErrExist) {
 		err = w.compareSegment(ctx, s)
 	}

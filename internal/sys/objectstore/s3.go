@@ -15,9 +15,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// partSize is the buffer of one upload of unknown size. With S3's 10,000 parts, it limits an object to 156 GiB.
-const partSize = 16 << 20
-
 // S3Options locates an S3-compatible service. There is no default endpoint, and no request to an instance metadata service.
 type S3Options struct {
 	// Endpoint is an http or https URL without a path.
@@ -28,8 +25,6 @@ type S3Options struct {
 	CredentialsFile string
 	progressTimeout time.Duration
 }
-
-var _ RevisionLister = (*bucket)(nil)
 
 type bucket struct {
 	client *minio.Client
@@ -79,8 +74,11 @@ func (b *bucket) convertError(name string, err error) error {
 }
 
 func (b *bucket) CreateObject(ctx context.Context, name string, input io.Reader, size int64) error {
-	options := minio.PutObjectOptions{PartSize: partSize, DisableMultipart: size >= 0, SendContentMd5: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
+	if size < 0 {
+		return b.convertError(name, b.uploadParts(ctx, b.prefix+name, input, options))
+	}
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, input, size, options)
 	return b.convertError(name, err)
 }
@@ -90,32 +88,19 @@ func (b *bucket) CheckObject(ctx context.Context, name string) error {
 	return b.convertError(name, err)
 }
 
+// ListObjects continues an interrupted listing.
 func (b *bucket) ListObjects(ctx context.Context, directory, startName string) (names []string, err error) {
-	if err := b.visitObjects(ctx, directory, startName, func(name string, _ *minio.ObjectInfo) { names = append(names, name) }); err != nil {
-		return nil, err
-	}
-	return names, nil
-}
-
-func (b *bucket) ListRevisions(ctx context.Context, directory, startName string) (map[string]string, error) {
-	revisions := map[string]string{}
-	return revisions, b.visitObjects(ctx, directory, startName, func(name string, object *minio.ObjectInfo) { revisions[name] = object.ETag })
-}
-
-// visitObjects continues an interrupted listing.
-func (b *bucket) visitObjects(ctx context.Context, directory, startName string, visit func(string, *minio.ObjectInfo)) error {
 	for resumeCount := 0; ; resumeCount++ {
-		err := b.listUntilFailure(ctx, directory, startName, func(name string, object *minio.ObjectInfo) {
-			startName, resumeCount = name, 0
-			visit(name, object)
-		})
-		if err == nil || !isInterruption(err) || resumeCount == maxResumeCount {
-			return err
+		err := b.listUntilFailure(ctx, directory, startName, func(name string) { startName, resumeCount, names = name, 0, append(names, name) })
+		if err == nil {
+			return names, nil
+		} else if !isInterruption(err) || resumeCount == maxResumeCount {
+			return nil, err
 		}
 	}
 }
 
-func (b *bucket) listUntilFailure(ctx context.Context, directory, startName string, visit func(string, *minio.ObjectInfo)) error {
+func (b *bucket) listUntilFailure(ctx context.Context, directory, startName string, visit func(string)) error {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/"}
 	if startName != "" {
 		options.StartAfter = b.prefix + startName
@@ -124,7 +109,7 @@ func (b *bucket) listUntilFailure(ctx context.Context, directory, startName stri
 		if object.Err != nil {
 			return b.convertError(directory, object.Err)
 		}
-		visit(strings.TrimPrefix(object.Key, b.prefix), &object)
+		visit(strings.TrimPrefix(object.Key, b.prefix))
 	}
 	return context.Cause(ctx)
 }

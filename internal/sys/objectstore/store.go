@@ -22,12 +22,6 @@ type Store interface {
 	DeleteObject(ctx context.Context, name string) error
 }
 
-// RevisionLister is implemented by a Store whose service may overwrite an object in CreateObject.
-type RevisionLister interface {
-	// ListRevisions maps each result of ListObjects to a text that changes with the content of the object.
-	ListRevisions(ctx context.Context, directory, startName string) (map[string]string, error)
-}
-
 // OpenStore returns the store at location, which is a path or s3://BUCKET/PREFIX. It performs no request.
 func OpenStore(location string, options S3Options) (Store, error) {
 	switch scheme, rest, isURL := strings.Cut(location, "://"); {
