@@ -3,17 +3,16 @@ package gateway
 import "time"
 
 const (
-	// minFullSocketSize is less than the unread input of any socket whose receive window is closed.
-	minFullSocketSize = 16 << 10
-	// resetTimeout is the time within which a closed client answers a reply with a reset, also through a proxy.
+	// resetTimeout is the time from the acknowledgement of a reply within which a proxy passes on the reset of a closed client.
 	resetTimeout = 250 * time.Millisecond
 	// minSilenceProbeInterval separates a probe from the next one that a silent leader starts. A slow shard is silent before each
 	// reply, so a session would otherwise execute one write in each probe while other sessions keep the shard busy.
+	// A timely reply to a write ends the interval.
 	minSilenceProbeInterval = time.Minute
 )
 
-// closeProbe finds a close whose FIN is behind more input than the socket holds. Only a reply provokes the reset that shows it.
-// So after maxOrphanAge in an outage, a session with a full socket sends no write but its first request until resetTimeout after
+// closeProbe finds a close that waits behind unread input, in any buffer on the way. Only a reply provokes the reset that shows it.
+// So after maxOrphanAge in an outage, a session that has stopped before the end of its input sends no write but its first request until resetTimeout after
 // its next reply. A wait for a shard that is only busy starts no probe, because the write would lose its position in the router each time.
 type closeProbe struct {
 	isActive bool
@@ -31,6 +30,13 @@ func (p *closeProbe) recordOutput(now time.Duration) {
 	}
 }
 
+// recordWriteReply takes the time for which the write has been in a router.
+func (p *closeProbe) recordWriteReply(latency time.Duration) {
+	if latency < maxOrphanAge {
+		p.intervalEndTime = 0
+	}
+}
+
 // awaitsCloseProbe reports whether r must not be sent yet. It starts a probe if r has waited too long.
 func (r *request) awaitsCloseProbe() bool {
 	s := r.session
@@ -38,7 +44,7 @@ func (r *request) awaitsCloseProbe() bool {
 		return false
 	}
 	if !s.probe.isActive {
-		if !r.hasWaitedInOutage() || !s.hasFullSocket() {
+		if !r.hasWaitedInOutage() || !s.mayHideClose() {
 			return false
 		}
 		s.probe.isActive = true
@@ -70,12 +76,15 @@ func (b *backend) recordOutages() {
 	})
 }
 
-func (s *session) hasFullSocket() bool {
-	return !s.isOrphaned && s.client.IsInputStopped() && s.client.MeasureWaitingInput()-s.client.GetInputOffset() >= minFullSocketSize
+func (s *session) mayHideClose() bool {
+	return !s.isOrphaned && s.client.IsInputStopped() && s.client.MeasureWaitingInput() != 0
 }
 
 // checkCloseProbe ends a probe that has provoked no reset, and schedules the writes that have waited for it.
 func (s *session) checkCloseProbe() {
+	if s.probe.hasReplied && s.client.AwaitsAcknowledgement() {
+		s.probe.time = s.backend.coarseTime
+	}
 	if !s.probe.hasReplied || s.backend.coarseTime-s.probe.time < resetTimeout {
 		return
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
+const unreadSize = 16 << 10
+
 func (s *simulation) countExecutedWrites() (count int) {
 	for _, op := range s.operations {
 		count += len(op.executionSteps)
@@ -42,7 +44,7 @@ func TestOnlyTheFirstRequestOfAFullSocketExecutesBeforeItsResetCanArrive(t *test
 	for _, firstClass := range []routing.Class{routing.PlainWrite, routing.DeduplicatedWrite} {
 		for _, isClosed := range []bool{true, false} {
 			expectedCount := 1
-			s, c := holdPipeline(t, firstClass, requestCount, minFullSocketSize)
+			s, c := holdPipeline(t, firstClass, requestCount, unreadSize)
 			for s.now < time.Minute && len(c.listOutcomes()) == 0 {
 				s.runFor(routing.MonitorInterval)
 			}
@@ -61,15 +63,27 @@ func TestOnlyTheFirstRequestOfAFullSocketExecutesBeforeItsResetCanArrive(t *test
 	}
 }
 
-func TestSocketThatCanShowACloseGetsNoProbe(t *testing.T) {
-	_, c := holdPipeline(t, routing.PlainWrite, 20, minFullSocketSize-1)
-	require.False(t, c.session.probe.isActive)
+func TestOnlyASocketWithUnreadInputGetsAProbe(t *testing.T) {
+	for _, waitingSize := range []int64{0, 1} {
+		_, c := holdPipeline(t, routing.PlainWrite, 20, waitingSize)
+		require.Equal(t, waitingSize > 0, c.session.probe.isActive)
+	}
+}
+
+func TestProbeLastsUntilItsReplyIsAcknowledged(t *testing.T) {
+	s, c := holdPipeline(t, routing.PlainWrite, 20, unreadSize)
+	c.hasUnacknowledged = true
+	s.runFor(5 * time.Second)
+	require.Equal(t, 1, s.countExecutedWrites())
+	c.hasUnacknowledged = false
+	s.runFor(2 * time.Second)
+	require.Equal(t, 20, s.countExecutedWrites())
 }
 
 func TestWaitForTheFirstSlotMapStartsAProbe(t *testing.T) {
 	s := newSimulation(t, 1)
 	c, table := s.clients[0], s.backend.table
-	s.backend.options.RetryTimeout, s.backend.table, s.backend.shards, c.waitingOffset = routing.DefaultRetryTimeout, nil, nil, minFullSocketSize
+	s.backend.options.RetryTimeout, s.backend.table, s.backend.shards, c.waitingOffset = routing.DefaultRetryTimeout, nil, nil, unreadSize
 	for keySlot := range 20 {
 		s.queueOperation(c, routing.PlainWrite, keySlot)
 	}
@@ -92,7 +106,7 @@ func TestWaitForABusyShardStartsNoProbe(t *testing.T) {
 		c.session, s.clients = s.backend.OpenSession(c, &eventloop.Conn{}).(*session), append(s.clients, c)
 	}
 	for _, c := range s.clients {
-		c.waitingOffset, c.session.expectedReplySize = minFullSocketSize, 0
+		c.waitingOffset, c.session.expectedReplySize = unreadSize, 0
 		for keySlot := range requestCount {
 			s.queueOperation(c, routing.PlainWrite, keySlot)
 		}
@@ -120,7 +134,7 @@ func TestCloseProbeBehindAFailedShardTakesNoTimeFromAnother(t *testing.T) {
 			s.backend.options.RetryTimeout, s.backend.shards, s.paused, s.failedAddress = retryTimeout, nil, "node:1", "node:2"
 			s.backend.adoptTable(table)
 			c := s.clients[0]
-			c.waitingOffset, c.session.expectedReplySize = minFullSocketSize, 0
+			c.waitingOffset, c.session.expectedReplySize = unreadSize, 0
 			for _, keySlot := range []int{0, 100, 1, 100} {
 				s.queueOperation(c, class, keySlot)
 			}
@@ -149,7 +163,7 @@ func TestCloseProbesKeepTheOrderAndAnswerEveryRequest(t *testing.T) {
 		isWaiting := func(c *simulatedClient) bool { return !c.session.IsEmpty() }
 		for step := 0; step < 8000 || slices.ContainsFunc(s.clients, isWaiting) && s.now < time.Minute; step++ {
 			for _, c := range s.clients {
-				if c.waitingOffset = c.inputOffset + minFullSocketSize*int64(step/500%2); c.session.probe.isActive {
+				if c.waitingOffset = c.inputOffset + unreadSize*int64(step/500%2); c.session.probe.isActive {
 					probeStepCount++
 				}
 			}
@@ -176,7 +190,7 @@ func TestSlowShardStartsOneProbeInEachInterval(t *testing.T) {
 	s.backend.options.RetryTimeout, s.backend.shards = MaxRetryTimeout, nil
 	s.backend.adoptTable(s.backend.table)
 	c := s.clients[0]
-	c.waitingOffset, c.session.expectedReplySize = minFullSocketSize, 0
+	c.waitingOffset, c.session.expectedReplySize = unreadSize, 0
 	for keySlot := range requestCount {
 		s.queueOperation(c, routing.PlainWrite, keySlot)
 	}
@@ -195,18 +209,16 @@ func TestSlowShardStartsOneProbeInEachInterval(t *testing.T) {
 	require.Equal(t, requestCount, s.countExecutedWrites())
 }
 
-func TestSecondOutageStartsAProbeAfterAFailureOrTheInterval(t *testing.T) {
+func TestSecondOutageStartsAProbe(t *testing.T) {
 	for _, hasFailed := range []bool{true, false} {
-		s, c := holdPipeline(t, routing.PlainWrite, 20, minFullSocketSize)
+		s, c := holdPipeline(t, routing.PlainWrite, 20, unreadSize)
 		c.waitingOffset = 0
 		s.runFor(3 * time.Second)
 		require.True(t, c.session.IsEmpty())
 		if hasFailed {
 			s.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(io.EOF) })
-		} else {
-			s.runFor(minSilenceProbeInterval)
 		}
-		s.paused, c.waitingOffset = s.leader, c.inputOffset+2*minFullSocketSize
+		s.paused, c.waitingOffset = s.leader, c.inputOffset+2*unreadSize
 		for keySlot := range 20 {
 			s.queueOperation(c, routing.PlainWrite, keySlot)
 		}

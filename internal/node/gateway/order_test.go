@@ -23,21 +23,22 @@ type simulatedClient struct {
 	replies          []byte
 	user             string
 	// inputOffset and waitingOffset are the results of GetInputOffset and MeasureWaitingInput.
-	inputOffset, waitingOffset int64
-	areConnectionsScarce       bool
+	inputOffset, waitingOffset              int64
+	areConnectionsScarce, hasUnacknowledged bool
 }
 
 func (c *simulatedClient) IsOutputFull() bool {
 	return c.session.socket.CountUnsent() >= c.GetUnsentLimit()
 }
-func (c *simulatedClient) GetUser() string            { return c.user }
-func (c *simulatedClient) GetInputOffset() int64      { return c.inputOffset }
-func (c *simulatedClient) MeasureWaitingInput() int64 { return c.waitingOffset }
-func (c *simulatedClient) IsInputStopped() bool       { return c.waitingOffset > 0 }
-func (c *simulatedClient) AreConnectionsScarce() bool { return c.areConnectionsScarce }
-func (c *simulatedClient) CloseOrphan()               { c.session.Close() }
-func (*simulatedClient) GetUnsentLimit() int          { return 2 * minReadWeight }
-func (*simulatedClient) FinishCallback()              {}
+func (c *simulatedClient) GetUser() string             { return c.user }
+func (c *simulatedClient) GetInputOffset() int64       { return c.inputOffset }
+func (c *simulatedClient) MeasureWaitingInput() int64  { return c.waitingOffset }
+func (c *simulatedClient) IsInputStopped() bool        { return c.waitingOffset > 0 }
+func (c *simulatedClient) AreConnectionsScarce() bool  { return c.areConnectionsScarce }
+func (c *simulatedClient) AwaitsAcknowledgement() bool { return c.hasUnacknowledged }
+func (c *simulatedClient) CloseOrphan()                { c.session.Close() }
+func (*simulatedClient) GetUnsentLimit() int           { return 2 * minReadWeight }
+func (*simulatedClient) FinishCallback()               {}
 
 // simulation runs the real sessions and routers against a simulatedShard.
 type simulation struct {

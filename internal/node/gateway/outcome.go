@@ -91,6 +91,7 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 	case r.isReadOnlyScript:
 		isAccepted = q.acceptRead(r, source)
 	case r.class.IsWrite():
+		s.probe.recordWriteReply(s.backend.coarseTime - r.routeTime)
 	case source != s.backend.local && !r.requiresQuorum && s.backend.areLeasesSuspended():
 		isAccepted, r.requiresQuorum = false, true
 	case len(encoding) > minReadWeight && !r.isPostponed && r.fanOut == nil && !s.hasReplySpace():

@@ -34,9 +34,10 @@ type Client interface {
 	GetUnsentLimit() int
 	// GetUser returns the name of the authenticated user, or "" if the server is not secured.
 	GetUser() string
-	// GetInputOffset and MeasureWaitingInput are those of eventloop.Conn.
+	// GetInputOffset, MeasureWaitingInput and AwaitsAcknowledgement are those of eventloop.Conn.
 	GetInputOffset() int64
 	MeasureWaitingInput() (endOffset int64)
+	AwaitsAcknowledgement() bool
 	// IsInputStopped reports whether the input is paused or has ended.
 	IsInputStopped() bool
 	// AreConnectionsScarce reports whether half of the connection limit is in use.

@@ -20,6 +20,12 @@ func computeConnectionLimits(descriptorLimit, maxConnections int) (admittedLimit
 	return min(socketLimit-pendingLimit, maxConnections), pendingLimit
 }
 
+// LimitRelayedConnections lowers maxConnections to what a gateway with TLS can hand over. It then needs two descriptors for each.
+func LimitRelayedConnections(maxConnections int) int {
+	admittedLimit, _ := computeConnectionLimits(readDescriptorLimit(), 2*maxConnections)
+	return admittedLimit / 2
+}
+
 func readDescriptorLimit() int {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {

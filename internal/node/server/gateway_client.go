@@ -9,6 +9,9 @@ func (c *connection) MeasureWaitingInput() (endOffset int64) { return c.socket.M
 // IsInputStopped implements Client.
 func (c *connection) IsInputStopped() bool { return c.isPaused || c.isEnding }
 
+// AwaitsAcknowledgement implements Client.
+func (c *connection) AwaitsAcknowledgement() bool { return c.socket.AwaitsAcknowledgement() }
+
 // AreConnectionsScarce implements Client.
 func (c *connection) AreConnectionsScarce() bool {
 	return c.server.counters.ConnectedClients > c.server.settings.MaxConnections/2

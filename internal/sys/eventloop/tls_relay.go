@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,8 @@ const (
 	relayBufferSize = 4 << 10
 	// relayLingerTimeout lets the last replies arrive before unread input causes a reset.
 	relayLingerTimeout = time.Second
+	// resetCheckInterval is the period at which a relay whose successor does not read looks for a reset by the client.
+	resetCheckInterval = 20 * time.Millisecond
 )
 
 // relays outlast their loops.
@@ -48,7 +51,7 @@ func (t *tlsLayer) relayPlaintext(plaintextFD int) {
 	// The client may read nothing until it has sent all of its requests, so they do not wait for flushOutput.
 	var requests sync.WaitGroup
 	requests.Go(func() {
-		copyStream(plaintext, t.session)
+		copyStream(&requestWriter{plaintext: plaintext, ciphertext: t.relayedSocket}, t.session)
 		_ = unix.Shutdown(plaintextFD, unix.SHUT_WR)
 	})
 	if t.flushOutput() == nil {
@@ -58,6 +61,36 @@ func (t *tlsLayer) relayPlaintext(plaintextFD int) {
 	_ = plaintext.SetDeadline(time.Now())
 	_ = t.session.CloseWrite()
 	requests.Wait()
+}
+
+// requestWriter writes to plaintext. While that blocks, no read of ciphertext shows a reset, so it polls for one.
+type requestWriter struct{ plaintext, ciphertext *os.File }
+
+func (w *requestWriter) Write(data []byte) (int, error) {
+	var isDone atomic.Bool
+	var checkReset func()
+	checkReset = func() {
+		hasReset := false
+		controlFile(w.ciphertext, func(fd int) {
+			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd)}}, 0) // It always reports POLLERR and POLLHUP.
+			hasReset = readyCount > 0
+		})
+		if hasReset {
+			controlFile(w.plaintext, func(fd int) { _ = unix.Shutdown(fd, unix.SHUT_RDWR) })
+		} else if !isDone.Load() {
+			time.AfterFunc(resetCheckInterval, checkReset)
+		}
+	}
+	defer time.AfterFunc(resetCheckInterval, checkReset).Stop()
+	defer isDone.Store(true)
+	return w.plaintext.Write(data)
+}
+
+// controlFile calls task with the descriptor of file, unless that is closed.
+func controlFile(file *os.File, task func(fd int)) {
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { task(int(fd)) })
+	}
 }
 
 // copyStream hides the methods for which io.CopyBuffer would allocate a larger buffer.
