@@ -21,7 +21,7 @@ type slotBackend struct{ adminBackend }
 func (n *node) buildSlotReport() (adminapi.SlotReport, error) {
 	state, route := n.replica.GetState(), n.replica.GetRoute()
 	report := adminapi.SlotReport{
-		Status: mover.Status{SlotStatus: state.ExportSlotStatus(), DataSize: state.GetDataSize()},
+		Status: mover.NewStatus(state),
 		Term:   route.Term, IsLeader: route.Leader == n.self.ID && !route.IsIsolated, Latencies: n.server.GetLatencies(),
 		FeedEnd: state.GetFeedEnd(), LastChangeID: state.GetLastChangeID(),
 	}

@@ -12,6 +12,8 @@ type slotConsumer struct {
 	// source is the shard whose feed continues the slot. It is nil between the two records of the move awaitedID.
 	source    *shardChecker
 	awaitedID int64
+	// timestamp is that of the slot's last record.
+	timestamp kv.Timestamp
 	// values is built from the records alone, except after a reset. It omits movingSlot.expiringKey.
 	values  map[string]string
 	audited auditedState
@@ -32,14 +34,15 @@ func (c *shardChecker) consumeFeed() {
 	}))
 	for _, record := range records {
 		for index := range record.Changes {
-			c.consumeChange(&record.Changes[index])
+			c.consumeChange(&record.Changes[index], record.Timestamp)
 		}
 	}
 }
 
-func (c *shardChecker) consumeChange(change *kv.FeedChange) {
+func (c *shardChecker) consumeChange(change *kv.FeedChange, timestamp kv.Timestamp) {
 	for _, s := range c.world.slots {
 		if change.Op >= kv.OpSlotsOut && change.Op <= kv.OpSlotsReset && isSlotListed(string(change.Keys[0]), s.number) {
+			c.checkTimestamp(s, change.Op, timestamp)
 			c.consumeSlotsEvent(s, change)
 		}
 	}
@@ -49,6 +52,7 @@ func (c *shardChecker) consumeChange(change *kv.FeedChange) {
 		case s.consumer.source != c:
 			c.world.reportViolation(CheckFeed, "the feed of %v changes %s, but continues no earlier record of its slot", c, effect.Key)
 		case effect.Kind.IsKeyEffect():
+			c.checkTimestamp(s, change.Op, timestamp)
 			s.consumer.values[string(effect.Key)] = string(effect.Value)
 		}
 	}

@@ -39,3 +39,17 @@ func TestEveryDefectIsDetectedInMoves(t *testing.T) {
 		defect.DiscardOnStaleStatus, defect.EffectsAtAnyPosition, defect.ActivateNeedsEqualPosition)
 	checkDetection(MoveOptions{Options: defaultOptions}, Check.IsSafety, defect.ReadIgnoresOwnership, defect.WriteBehindRelease, defect.PendingIgnoresRelease)
 }
+
+func TestStepWithoutTimestampIsDetectedInMoves(t *testing.T) {
+	defer func() { defect.Cut = "" }()
+	defect.Cut = defect.StepOmitsTimestamp
+	options := MoveOptions{Options: defaultOptions}
+	var violation *Violation
+	for seed := uint64(1); violation == nil; seed++ {
+		require.LessOrEqual(t, seed, uint64(100), "no seed violates a check")
+		violation = RunMoves(seed, options).Violation
+	}
+	require.Equal(t, CheckFeed, violation.Check, violation)
+	defect.Cut = ""
+	require.Nil(t, RunMoves(violation.Seed, options).Violation)
+}

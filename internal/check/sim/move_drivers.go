@@ -97,7 +97,7 @@ type shardClient struct {
 
 func (c shardClient) ReadStatus() (mover.Status, error) {
 	if state := c.shard.pickState(); state != nil {
-		return mover.Status{SlotStatus: state.ExportSlotStatus(), DataSize: state.GetDataSize()}, nil
+		return mover.NewStatus(state), nil
 	}
 	return mover.Status{}, errUnreachable
 }

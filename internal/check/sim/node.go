@@ -236,7 +236,7 @@ func (n *node) startProcess() {
 		OnRouteChange:     p.handleRouteChange,
 		FileCheckInterval: c.settings.FileCheckInterval,
 		FeedCapacity:      c.settings.FeedCapacity,
-		GetWallTime:       func() kv.WallTime { return kv.WallTime(c.now.Milliseconds()) },
+		GetWallTime:       c.readWallTime,
 	}))
 	p.startSessions()
 	n.connectToService()

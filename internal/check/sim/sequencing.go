@@ -164,7 +164,7 @@ func (s *writeStream) submitNextWrite() {
 
 func (s *serviceProcess) sequenceWrites() {
 	if c := s.node.cluster; c.options.UsesSequencing {
-		s.service.SequenceWrites(service.Conditions{Now: s.node.clock.Now(), WallTime: kv.WallTime(c.now.Milliseconds()), IsBusy: c.seed%3 == 0})
+		s.service.SequenceWrites(service.Conditions{Now: s.node.clock.Now(), WallTime: c.readWallTime(), IsBusy: c.seed%3 == 0})
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // An annotation is an element of a batch that describes the commands after it for the feed. It has no result, and
 // needs raft.FeatureVersionFeed. It begins with one of these values, which no command has.
 const (
-	// opStamp is followed by the first field of a Stamp or all of them, as varints. It is the first element of its batch.
+	// opStamp is followed by the first field of a Stamp or all of them, as varints. Only an opClock precedes it in its batch.
 	opStamp Op = 64
 	// opUser is followed by the name of a user. Before the first of a batch, the name is empty.
 	opUser Op = 65
@@ -30,12 +30,12 @@ type Stamp struct {
 	EpochKey uint64
 }
 
-// MaxStampSize bounds the output of AppendStamp.
+// MaxStampSize bounds the output of AppendStamp, and that of AppendClockSettings.
 const MaxStampSize = 32
 
 // IsAnnotation reports whether an element of a batch is no command.
 func IsAnnotation(element []byte) bool {
-	return len(element) > 0 && (Op(element[0]) == opStamp || Op(element[0]) == opUser)
+	return len(element) > 0 && (Op(element[0]) == opStamp || Op(element[0]) == opUser || Op(element[0]) == opClock)
 }
 
 // IsFeedActive reports whether s has applied a Stamp.
@@ -77,6 +77,8 @@ func (s *State) applyAnnotation(element []byte) error {
 	if Op(element[0]) == opUser {
 		s.feed.context.user = element[1:]
 		return nil
+	} else if Op(element[0]) == opClock {
+		return s.applyClockSettings(element[1:])
 	}
 	reader := wire.NewReader(element[1:])
 	stamp := Stamp{WallTime: WallTime(readAmount(&reader))}
@@ -86,7 +88,7 @@ func (s *State) applyAnnotation(element []byte) error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode stamp of %d bytes: %w", len(element), err)
 	}
-	if s.feed.context.wallTime = stamp.WallTime; stamp.FeedCapacity != 0 {
+	if s.feed.context.wallTime, s.feed.context.timestamp = stamp.WallTime, s.advanceClock(stamp.WallTime); stamp.FeedCapacity != 0 {
 		s.configureFeed(stamp, xxhash.Sum64(element))
 	}
 	return nil

@@ -13,7 +13,7 @@ type batchCommand struct {
 // ApplyBatch has the effect of ApplyCommand for each length-prefixed command of batch, but overlaps
 // their cache misses (journal/restart-time.md). If onResult is not nil, it runs after each command, and not after an annotation.
 func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) error {
-	defer func() { s.feed.context.wallTime, s.feed.context.user = 0, nil }()
+	defer func() { s.feed.context = recordContext{logTime: s.feed.context.logTime} }()
 	var buffer [prefetchBatchSize]batchCommand
 	for reader := wire.NewReader(batch); reader.Len() > 0; {
 		commands := buffer[:0]

@@ -112,7 +112,7 @@ func (f *feed) beginEvent(op Op, amount int64, keys ...[]byte) {
 	command := &f.eventCommand
 	command.Op, command.Amount, command.Keys = op, amount, append(command.Keys[:0], keys...)
 	f.eventRecorder.command = command
-	f.eventRecorder.beginChange(&recordContext{logTime: f.context.logTime, wallTime: f.context.wallTime})
+	f.eventRecorder.beginChange(&recordContext{logTime: f.context.logTime, wallTime: f.context.wallTime, timestamp: f.context.timestamp})
 }
 
 func (f *feed) endEvent() {

@@ -12,6 +12,7 @@ import (
 // The caller must apply each record once, in order. Adding to record.LogTime shifts every time in the record.
 func (s *State) ApplyFeedRecord(record *FeedRecord, includesKey func(key []byte) bool) {
 	s.AdvanceTime(record.LogTime)
+	s.ObserveTimestamp(record.Timestamp)
 	for changeIndex := range record.Changes {
 		effects := record.Changes[changeIndex].Effects
 		s.sweepExpired(sweepBudgetPerKey * len(effects))
@@ -33,6 +34,7 @@ func (s *State) ApplySlotRecord(record *FeedRecord, slots slot.Set) {
 		s.configureFeed(Stamp{FeedCapacity: MinFeedCapacity}, 0) // An active feed retains expired keys.
 	}
 	s.AdvanceTime(record.LogTime)
+	s.ObserveTimestamp(record.Timestamp)
 	for changeIndex := range record.Changes {
 		for index := range record.Changes[changeIndex].Effects {
 			effect := &record.Changes[changeIndex].Effects[index]

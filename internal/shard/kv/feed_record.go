@@ -11,7 +11,7 @@ import (
 // FeedRecord is what one command of the log has changed, atomically. A record can be decoded without any other, and
 // its times are relative to LogTime. Integers without a size are varints, signed ones in zigzag encoding:
 //
-//	record  LogTime, WallTime, User, then changes to the end
+//	record  LogTime, WallTime or timestampFlag + Timestamp, User, then changes to the end
 //	change  byte Op, byte flags, [len(Keys)], Keys, [RequestID], [TargetID], [Amount], effects, result
 //	effect  byte EffectKind + flags, [key], [TTL], then for
 //	          a key:      [descriptor, attributes, Value], [difference in Available, [in Held, in Limit]]
@@ -21,9 +21,11 @@ import (
 //	result  byte flags, byte Kind, Integer, [Reason, 1 + index of ReasonKey, Totals]
 type FeedRecord struct {
 	// ID is not part of the encoding.
-	ID       FeedID
-	LogTime  raft.LogTime
-	WallTime WallTime
+	ID      FeedID
+	LogTime raft.LogTime
+	// Timestamp is 0 before feature version 6. Otherwise WallTime is derived from it.
+	Timestamp Timestamp
+	WallTime  WallTime
 	// User is empty for the default user, and for the commands of the leader itself.
 	User []byte
 	// Changes has several elements only for a transaction.
@@ -124,7 +126,9 @@ type FeedEffect struct {
 func (r *FeedRecord) DecodeRecord(id FeedID, encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	r.ID, r.Encoded, r.Changes, r.idBuffer = id, encoded, r.Changes[:0], r.idBuffer[:0]
-	r.LogTime, r.WallTime, r.User = raft.LogTime(readAmount(&reader)), WallTime(readAmount(&reader)), reader.ReadBytes()
+	r.LogTime = raft.LogTime(readAmount(&reader))
+	r.readTime(&reader)
+	r.User = reader.ReadBytes()
 	for len(r.Changes) == 0 || reader.Len() > 0 {
 		if len(r.Changes) < cap(r.Changes) {
 			r.Changes = r.Changes[:len(r.Changes)+1]

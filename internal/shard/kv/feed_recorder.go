@@ -23,16 +23,17 @@ type feedRecorder struct {
 
 // recordContext holds the fields of a record that precede its changes.
 type recordContext struct {
-	logTime  raft.LogTime
-	wallTime WallTime
-	user     []byte
+	logTime   raft.LogTime
+	wallTime  WallTime
+	timestamp Timestamp
+	user      []byte
 }
 
 // beginChange encodes command, and context if that is the first change.
 func (r *feedRecorder) beginChange(context *recordContext) {
 	buffer, command := r.encoded, r.command
 	if len(buffer) == 0 {
-		buffer = wire.AppendBytes(wire.AppendUint(wire.AppendUint(buffer, context.logTime), context.wallTime), context.user)
+		buffer = wire.AppendBytes(wire.AppendUint(wire.AppendUint(buffer, context.logTime), context.encodeTime()), context.user)
 	}
 	buffer = append(buffer, byte(command.Op), 0)
 	flagsIndex, flags := len(buffer)-1, byte(0)

@@ -48,11 +48,13 @@ func readGenerationHighBits(reader *wire.Reader) Generation {
 // hasExtendedRecords reports whether records may have fields that release 0.4.0 lacks, such as a serial generation.
 func (s *State) hasExtendedRecords() bool { return s.lastGeneration.value != noGeneration }
 
-// FindSnapshotVersion returns raft.FeatureVersionCorrections for the first chunk of a snapshot that release 0.4.0 cannot
-// read, and otherwise raft.FeatureVersionBase.
+// FindSnapshotVersion returns the feature version that the first chunk of a snapshot needs, if that is
+// raft.FeatureVersionCorrections or above, and otherwise raft.FeatureVersionBase.
 func FindSnapshotVersion(firstChunk []byte) (version raft.FeatureVersion, err error) {
 	err = decodeChunk(firstChunk, func(record *Record) error {
-		if record.lastGeneration != noGeneration {
+		if record.Timestamp != 0 {
+			version = raft.FeatureVersionCuts
+		} else if record.lastGeneration != noGeneration {
 			version = raft.FeatureVersionCorrections
 		}
 		return nil

@@ -80,8 +80,10 @@ type MoveStep struct {
 	Data         []byte
 	Target       MoveTarget
 	// LastGeneration is that of the source's snapshot. Unless it is 0, the step needs raft.FeatureVersionCorrections.
-	// Release 0.4.0 refuses a request body that has the field.
 	LastGeneration Generation `json:",omitempty"`
+	// Timestamp is at least that of the entry of another shard that has caused the step, or 0. It is not part of the command:
+	// the leader makes it the ClockSettings.Floor of the entry. Release 0.5.0 refuses a request body that has the field.
+	Timestamp Timestamp `json:",omitempty"`
 }
 
 // AppendCommand appends the OpMoveStep of m.

@@ -56,11 +56,14 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 	switch record.Kind {
 	case RecordHeader:
 		version := reader.ReadUint()
-		if version != baseSnapshotVersion && version != snapshotVersion && version != extendedSnapshotVersion {
-			reader.Fail("snapshot version %d is not one of the supported versions %d, %d and %d", version, baseSnapshotVersion, snapshotVersion, extendedSnapshotVersion)
+		if version != baseSnapshotVersion && (version < snapshotVersion || version > cutsSnapshotVersion) {
+			reader.Fail("snapshot version %d is not one of the supported versions %d and %d to %d", version, baseSnapshotVersion, snapshotVersion, cutsSnapshotVersion)
 		}
-		if record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64)); version == extendedSnapshotVersion {
+		if record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64)); version >= extendedSnapshotVersion {
 			record.lastGeneration = Generation(reader.ReadUint())
+		}
+		if version >= cutsSnapshotVersion {
+			record.Timestamp, record.limitOffset = readTimestamp(reader), WallTime(reader.ReadInt())
 		}
 	case RecordKey, RecordHolds, RecordPayment, recordExpiredKey:
 		record.readTableRecord(reader, unread)
@@ -101,6 +104,7 @@ func (s *State) restoreRecord(record *Record) error {
 	case RecordHeader:
 		s.AdvanceTime(record.Time)
 		s.observeGeneration(record.lastGeneration)
+		s.clock = commitClock{newMirrored(record.Timestamp), newMirrored(record.limitOffset)}
 		for _, table := range s.listTables() {
 			table.index.deferEntries()
 		}
@@ -187,6 +191,7 @@ func (s *State) AddRecord(record *Record) error {
 	switch record.Kind {
 	case RecordHeader:
 		s.observeGeneration(record.lastGeneration)
+		s.ObserveTimestamp(record.Timestamp)
 	case RecordKey, RecordHolds, RecordPayment:
 		table := s.getTable(record.Kind)
 		lookup := table.findKey(record.stored.key)

@@ -50,16 +50,23 @@ func (s *State) BeginSnapshot() *Snapshot {
 }
 
 func (s *State) encodeSnapshotHeader() []byte {
-	header := wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value)
-	if s.hasExtendedRecords() {
+	version := s.selectSnapshotVersion()
+	header := wire.AppendUint([]byte{byte(RecordHeader), version}, s.keys.now.value)
+	if version >= extendedSnapshotVersion {
 		s.keys.isCorrupt = s.keys.isCorrupt || !s.lastGeneration.isIntact()
 		header = wire.AppendUint(header, s.lastGeneration.value)
+	}
+	if version >= cutsSnapshotVersion {
+		header = s.appendClock(header)
 	}
 	return header
 }
 
-// selectSnapshotVersion returns the oldest version that can hold s, because members of release 0.3.0 may receive the snapshot.
+// selectSnapshotVersion returns the oldest version that can hold s, because members of the previous release may receive the snapshot.
 func (s *State) selectSnapshotVersion() byte {
+	if s.GetTimestamp() != 0 {
+		return cutsSnapshotVersion
+	}
 	if s.hasExtendedRecords() {
 		return extendedSnapshotVersion
 	}

@@ -13,6 +13,8 @@ const (
 	snapshotVersion     = 3
 	// extendedSnapshotVersion is that of a state with hasExtendedRecords. Release 0.4.0 does not read it.
 	extendedSnapshotVersion = 4
+	// cutsSnapshotVersion is that of a state with a commit timestamp. It needs raft.FeatureVersionCuts.
+	cutsSnapshotVersion = 5
 )
 
 // RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any feed, change log and scripts, the keys, the holds and
@@ -21,7 +23,8 @@ type RecordKind uint8
 
 // The values are part of the snapshot format.
 const (
-	// RecordHeader is followed by the version, the log time and, in extendedSnapshotVersion, State.lastGeneration, as varints.
+	// RecordHeader is followed by the version, the log time, from extendedSnapshotVersion on State.lastGeneration,
+	// and from cutsSnapshotVersion on the commitClock, as varints.
 	RecordHeader RecordKind = iota + 1
 	// RecordKey is followed by a keyRecord.
 	RecordKey
@@ -52,7 +55,10 @@ type Record struct {
 	// Time is the log time of the snapshot in a RecordHeader. Otherwise it is the expiry time on
 	// the same clock, or 0 for none. The deadlines in a RecordHolds are relative to it.
 	Time raft.LogTime
+	// Timestamp is State.GetTimestamp in a RecordHeader.
+	Timestamp Timestamp
 
+	limitOffset    WallTime
 	lastGeneration Generation
 	request        request
 	// stored is set for each of tableKinds. For a RecordRequest, only its encoded is. It aliases the chunk.

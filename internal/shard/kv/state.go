@@ -34,6 +34,7 @@ type State struct {
 	payments keyTable
 	changes  changeLog
 	feed     feed
+	clock    commitClock
 	scripts  scriptStore
 	// version is the feature version of the entry that is being applied.
 	version raft.FeatureVersion

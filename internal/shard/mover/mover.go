@@ -93,6 +93,8 @@ type Mover struct {
 	hasOpeningOffset bool
 	statusTime       clock.Instant
 	cause            error
+	// The steps for each shard carry the timestamp of the other's last status, which has caused them.
+	sourceFloor, targetFloor kv.Timestamp
 }
 
 // New returns an error if no shard would accept the plan.
@@ -127,6 +129,7 @@ func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Dura
 	if outcome = m.options.decideOutcome(&source, &target); outcome != OutcomePending {
 		return outcome, 0, nil
 	}
+	m.sourceFloor, m.targetFloor = source.carryTimestamp(target.Timestamp), target.carryTimestamp(source.Timestamp)
 	m.checkProgress(now, &source, &target)
 	m.checkTimeOffset(now, &target)
 	delay, err = m.proposeNextStep(&source, &target)
@@ -215,12 +218,12 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 // The following methods return a delay of 0 only if the step was applied.
 
 func (m *Mover) proposeToSource(step kv.MoveStep) (delay time.Duration, err error) {
-	step.ID, step.Epoch = m.options.ID, m.options.SourceEpoch
+	step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.SourceEpoch, m.sourceFloor
 	return proposeStep(m.options.Source, step)
 }
 
 func (m *Mover) proposeToTarget(step kv.MoveStep) (delay time.Duration, err error) {
-	step.ID, step.Epoch = m.options.ID, m.options.TargetEpoch
+	step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.TargetEpoch, m.targetFloor
 	return proposeStep(m.options.Target, step)
 }
 

@@ -44,7 +44,7 @@ func newAdoptedShard(t *testing.T, slots slot.Set) *localShard {
 }
 
 func (s *localShard) ReadStatus() (Status, error) {
-	return Status{s.state.ExportSlotStatus(), s.state.GetDataSize()}, nil
+	return NewStatus(s.state), nil
 }
 
 func (s *localShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {

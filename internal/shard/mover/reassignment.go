@@ -44,9 +44,10 @@ type Reassignment struct {
 // error is ErrSuperseded or a MissingSlotsError: both need a new Reassignment.
 func (r *Reassignment) AdvanceReassignment() (isComplete bool, err error) {
 	statuses, fencedCount := make([]kv.SlotStatus, len(r.Participants)), 0
+	answers := make([]Status, len(r.Participants))
 	for index, participant := range r.Participants {
 		status, err := participant.Shard.ReadStatus()
-		switch statuses[index] = status.SlotStatus; {
+		switch statuses[index], answers[index] = status.SlotStatus, status; {
 		case err != nil:
 		case status.Epoch > participant.Epoch || status.HighestID > r.ID:
 			err = ErrSuperseded
@@ -67,16 +68,22 @@ func (r *Reassignment) AdvanceReassignment() (isComplete bool, err error) {
 	if !slices.ContainsFunc(statuses, isFenced) {
 		return fencedCount == len(statuses), nil
 	}
-	return false, r.assignSlots(statuses)
+	return false, r.assignSlots(statuses, answers)
 }
 
 // assignSlots selects the same shards whether or not statuses show some of its own steps: those only
 // raise the rank of a selected copy, and remove other copies.
-func (r *Reassignment) assignSlots(statuses []kv.SlotStatus) error {
+func (r *Reassignment) assignSlots(statuses []kv.SlotStatus, answers []Status) error {
+	var highest kv.Timestamp
+	for _, answer := range answers {
+		highest = max(highest, answer.Timestamp)
+	}
 	selected, err := selectCopies(statuses, r.rankCopy)
 	for index := 0; err == nil && index < len(statuses); index++ {
 		if participant := &r.Participants[index]; statuses[index].GetPhase(r.ID) == kv.PhaseFenced {
-			_, err = proposeStep(participant.Shard, kv.MoveStep{Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index]})
+			_, err = proposeStep(participant.Shard, kv.MoveStep{
+				Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index], Timestamp: answers[index].carryTimestamp(highest),
+			})
 		}
 	}
 	return err

@@ -41,6 +41,10 @@ var (
 	}, taggedHeaderFields)
 	taggedAppendResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewUintField(12, math.MaxUint64, func(m *Message) *GrantID { return &m.AppendResponse.Grant }),
+		wire.NewUintField(13, math.MaxInt64/2, func(m *Message) *int64 { return &m.AppendResponse.WallTime }),
+	})
+	taggedVoteResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
+		wire.NewUintField(13, math.MaxInt64/2, func(m *Message) *int64 { return &m.VoteResponse.WallTime }),
 	})
 )
 
@@ -50,6 +54,8 @@ func (t MessageType) getTaggedFields() wire.TaggedFields[Message] {
 		return taggedAppendFields
 	case MessageAppendResponse:
 		return taggedAppendResponseFields
+	case MessageVoteResponse:
+		return taggedVoteResponseFields
 	}
 	return taggedHeaderFields
 }

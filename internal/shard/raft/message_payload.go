@@ -62,6 +62,8 @@ type AppendResponse struct {
 	DiskProgressAge time.Duration
 	// IsOutOfMemory says that the follower's state must not grow.
 	IsOutOfMemory bool
+	// WallTime, unless 0, is the follower's, in Unix milliseconds.
+	WallTime int64
 }
 
 // VoteRequest is the payload of MessagePreVote and MessageVote.
@@ -79,6 +81,8 @@ type VoteResponse struct {
 	IsRejected  bool
 	// TermGap is, for a pre-vote, the number of terms that the candidate must skip (unverified_term.go).
 	TermGap Term
+	// WallTime is as in AppendResponse. A pre-vote has none.
+	WallTime int64
 }
 
 // ReleaseResponse is the payload of MessageReleaseResponse.

@@ -41,7 +41,7 @@ func (q *writeQueue) annotateCommand(waiter WriteWaiter) {
 
 // buildEntryData returns a copy of the open batch, after its stamp.
 func (r *Replica) buildEntryData() []byte {
-	data := make([]byte, 0, kv.MaxStampSize+len(r.writes.open))
+	data := make([]byte, 0, 2*kv.MaxStampSize+len(r.writes.open))
 	if r.writes.isAnnotated {
 		data = r.appendStamp(data, r.options.FeedCapacity)
 	}
@@ -59,17 +59,19 @@ func (r *Replica) proposeFeedStart(now clock.Reading) {
 	if r.state.HasFeedSettings(capacity, r.ComputeEpochKey()) || !r.state.IsFeedActive() && r.state.CountKeys()+r.state.CountRequestIDs() == 0 {
 		return
 	}
+	r.proposeStamp(now)
+}
+
+// proposeStamp appends an entry without commands. The node must accept writes.
+func (r *Replica) proposeStamp(now clock.Reading) raft.Position {
 	r.closeOverdueBatch(now)
-	// The node accepts writes, so it leads and ProposeEntry cannot fail.
-	_, _ = r.core.ProposeEntry(now, r.appendStamp(nil, max(capacity, r.options.FeedCapacity)))
+	// The node leads, so ProposeEntry cannot fail.
+	position, _ := r.core.ProposeEntry(now, r.appendStamp(nil, max(r.state.GetFeedStatus().CapacityBytes, r.options.FeedCapacity)))
+	return position
 }
 
 func (r *Replica) appendStamp(data []byte, capacity int64) []byte {
-	stamp := kv.Stamp{FeedCapacity: capacity, EpochKey: r.ComputeEpochKey()}
-	if r.options.GetWallTime != nil {
-		stamp.WallTime = r.options.GetWallTime()
-	}
-	return r.state.AppendStamp(data, stamp)
+	return r.state.AppendStamp(r.appendClockSettings(data), kv.Stamp{WallTime: r.selectStampTime(), FeedCapacity: capacity, EpochKey: r.ComputeEpochKey()})
 }
 
 // ComputeEpochKey returns kv.Stamp.EpochKey.

@@ -105,7 +105,7 @@ type Options struct {
 	//
 	// GetRetention returns for how long the ID of an expired hold is remembered.
 	GetRetention func() time.Duration
-	// GetWallTime returns the time of the feed records of an entry that is proposed now.
+	// GetWallTime reads the real-time clock, for commit timestamps.
 	GetWallTime func() kv.WallTime
 	// IsClockRunning reports whether Clock advances during the call.
 	IsClockRunning func() bool
@@ -144,6 +144,7 @@ type Replica struct {
 	keyExpirer keyExpirer
 	// feedStartTerm is the last term in which proposeFeedStart has decided.
 	feedStartTerm raft.Term
+	timestamps    timestampProposer
 	sequencing    sequencing
 	slots         slotProposer
 
@@ -217,6 +218,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 		return
 	}
 	r.receiveFollowerTime(message)
+	r.receiveWallTime(message)
 	r.core.HandleMessage(r.options.Clock.Now(), message)
 	switch message.Type {
 	case raft.MessageAppend:
@@ -264,6 +266,7 @@ func (r *Replica) Process() time.Duration {
 		r.core.ReportDiskProgress(now)
 	}
 	r.proposeFeedStart(now)
+	r.proposeTimestamp(now)
 	deadline := min(r.endReleaseThrottle(now.Raw), r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	r.updatePermit()
@@ -276,6 +279,7 @@ func (r *Replica) Process() time.Duration {
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])
 		r.attachMemoryReport(&messages[i])
+		r.attachWallTime(&messages[i])
 		r.attachDiskProgress(&messages[i])
 		r.options.Network.Send(&messages[i])
 	}

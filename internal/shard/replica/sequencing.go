@@ -58,7 +58,7 @@ func (r *Replica) updatePermit() {
 
 func (r *Replica) isShardSteady() bool {
 	return !r.writes.admission.isStalled && r.isWindowOpen(r.now) && r.now.Sub(r.sequencing.shortRoundTripTime) < roundTripWindow &&
-		!r.state.IsMovingSlots(r.core.GetTerm().GetEpoch()) &&
+		!r.state.IsMovingSlots(r.core.GetTerm().GetEpoch()) && !r.timestamps.isLimitExceeded &&
 		!r.isAwaitingFeed() && (!r.canAnnotate() || r.state.HasFeedSettings(r.options.FeedCapacity, r.ComputeEpochKey()))
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -75,6 +76,9 @@ func (r *Replica) ProposeMoveStep(step kv.MoveStep, maxDataSize int64, done func
 	}
 	// A record may have that much more true time left than the source's log time suggests.
 	step.SourceTime -= raft.LogTime(r.options.Timing.ComputeMaxLogTimeGain())
+	if defect.Cut != defect.StepOmitsTimestamp {
+		r.timestamps.floor = max(r.timestamps.floor, step.Timestamp)
+	}
 	isHandover := step.Kind == kv.StepRelease || step.Kind == kv.StepActivate
 	waiter := writeFunction(func(result *kv.Result, err error) {
 		if isHandover {

@@ -1,0 +1,6 @@
+//go:build !defects
+
+package defect
+
+// Cut is the planted defect of cuts, if any.
+const Cut CutDefect = ""
