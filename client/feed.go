@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/changereader"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -60,8 +61,19 @@ type FeedBatch struct {
 	SkippedCount int
 	// CompleteTime, unless zero, is a local time: every write of the shard that was acknowledged before it precedes Cursor.
 	CompleteTime time.Time
+	// ResolvedTimestamp is at least that of the previous batch. This batch and the earlier ones hold every record of the cluster up to it, by
+	// FeedRecord.Timestamp, and those records form a cut. It is 0 until every slot has been read to its end, and before feature version 6.
+	ResolvedTimestamp int64
 	// Raw is set only by FollowRawShardFeed.
 	Raw RawFeedStatus
+
+	status shardStatus
+}
+
+// shardStatus describes a shard after the last record of its feed.
+type shardStatus struct {
+	timestamp changereader.Timestamp
+	slotStatus
 }
 
 // FeedEntry is an encoded record.
@@ -75,15 +87,12 @@ type FeedEntry struct {
 // NewFeedCheckpoint returns a checkpoint with start, which is FeedBeginning, FeedOldest or FeedEnd, for every shard.
 // It resolves FeedEnd, so that the checkpoint precedes every write that begins afterwards.
 func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheckpoint, error) {
-	feeds, err := c.listFeeds(ctx)
-	if err == nil && start == FeedEnd {
-		err = feeds.checkComplete(0)
-	}
+	feedCount, err := c.CountFeeds(ctx)
 	if err != nil {
 		return nil, err
 	}
 	checkpoint := FeedCheckpoint{}
-	for number := range feeds.countShards() {
+	for number := range feedCount {
 		checkpoint[number] = start
 	}
 	if start == FeedEnd {
@@ -100,53 +109,30 @@ func (c *Client) NewFeedCheckpoint(ctx context.Context, start string) (FeedCheck
 
 // CountFeeds returns the number of values of FeedBatch.Shard, which includes shards without slots and retired ones. It waits until a node answers.
 func (c *Client) CountFeeds(ctx context.Context) (int, error) {
-	feeds, err := c.listFeeds(ctx)
-	return feeds.countShards(), err
-}
-
-// feedList holds the shard numbers of a reply to FEEDS. A node of release 0.4.0 omits the shards without slots, and serves no feed of them.
-type feedList []int
-
-func (l feedList) countShards() int { return 1 + slices.Max(append([]int{-1}, l...)) }
-
-// checkComplete returns an error if l omits a shard below knownCount, or below its highest.
-func (l feedList) checkComplete(knownCount int) error {
-	for number := range l.countShards() {
-		if !slices.Contains(l, number) {
-			return fmt.Errorf("shard %d owns no slot, and release 0.4.0 serves no feed of such a shard: move a slot to it, or upgrade the nodes", number)
+	for {
+		reply, err := c.executeFeedCommand(ctx, routing.AnyShard, "FEEDS")
+		if err == nil {
+			return countStreams(reply)
+		} else if c.isFeedErrorPermanent(ctx, err) {
+			return 0, err
+		}
+		if !clock.SleepUntilDone(ctx, feedReportInterval) {
+			return 0, errors.Join(context.Cause(ctx), err)
 		}
 	}
-	if len(l) < knownCount {
-		return fmt.Errorf("%w: the cluster has no feed of shard %d, which release 0.4.0 has retired or a restore has omitted: "+
-			"reconcile its last records, and remove it from the checkpoint", ErrFeedTrimmed, knownCount-1)
-	}
-	return nil
 }
 
-func parseFeedList(reply Reply) (feeds feedList, err error) {
+// countStreams takes a reply to FEEDS.
+func countStreams(reply Reply) (feedCount int, err error) {
 	for reply.Count > 0 {
 		key := reply.PopElement().Bytes
 		_, number, isValid := feedstream.ParseKey(key)
 		if !isValid || number >= slot.Count {
-			return nil, fmt.Errorf("%w: FEEDS has returned %.100q, which is no stream key", resp.ErrProtocol, key)
+			return 0, fmt.Errorf("%w: FEEDS has returned %.100q, which is no stream key", resp.ErrProtocol, key)
 		}
-		feeds = append(feeds, number)
+		feedCount = max(feedCount, number+1)
 	}
-	return feeds, nil
-}
-
-func (c *Client) listFeeds(ctx context.Context) (feedList, error) {
-	for {
-		reply, err := c.executeFeedCommand(ctx, routing.AnyShard, "FEEDS")
-		if err == nil {
-			return parseFeedList(reply)
-		} else if c.isFeedErrorPermanent(ctx, err) {
-			return nil, err
-		}
-		if !clock.SleepUntilDone(ctx, feedReportInterval) {
-			return nil, errors.Join(context.Cause(ctx), err)
-		}
-	}
+	return feedCount, nil
 }
 
 func (c *Client) executeFeedCommand(ctx context.Context, shardNumber int, arguments ...string) (Reply, error) {
@@ -173,61 +159,43 @@ func (c *Client) followFeed(ctx context.Context, checkpoint FeedCheckpoint) iter
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer readers.Wait()
 		defer cancel(nil)
-		batches, order := make(chan FeedBatch), &feedOrder{}
-		sendBatch := func(batch FeedBatch) bool {
-			select {
-			case batches <- batch:
-				return true
-			case <-ctx.Done():
-				return false
-			}
-		}
-		starter := &feedStarter{checkpoint: checkpoint, read: c.readFeedBatch, readSlots: c.readSlotStatus, countShards: c.CountFeeds, send: sendBatch}
+		merger := newFeedMerger()
+		sendStart := func(batch FeedBatch) bool { return merger.sendUnordered(ctx, batch) }
+		starter := &feedStarter{checkpoint: checkpoint, read: c.readFeedBatch, readSlots: c.readSlotStatus, countShards: c.CountFeeds, send: sendStart}
 		followShard := func(number int) {
 			readers.Go(func() {
 				start, err := starter.selectStart(ctx, number)
 				if err == nil {
 					reader := feedReader{client: c, shardNumber: number, format: "JSON", firstPage: start.page}
-					sendFiltered := func(batch FeedBatch) bool { return sendBatch(start.filter.filterBatch(batch)) }
-					err = reader.sendBatches(ctx, start.cursor, func(batch FeedBatch) bool { return order.sendInOrder(ctx, batch, sendFiltered) })
+					err = reader.sendBatches(ctx, start.cursor, func(batch FeedBatch) bool { return merger.sendPage(ctx, batch, start.filter) })
 				}
 				cancel(err)
 			})
 		}
-		readers.Go(func() { cancel(c.discoverFeeds(ctx, checkpoint.CountShards(), order, followShard)) })
-		for {
-			select {
-			case batch := <-batches:
-				if !yield(batch, nil) {
-					return
-				}
-			case <-ctx.Done():
-				yield(FeedBatch{}, context.Cause(ctx))
-				return
-			}
+		readers.Go(func() { cancel(c.discoverFeeds(ctx, checkpoint.CountShards(), merger, followShard)) })
+		if !merger.visitBatches(ctx, func(batch FeedBatch) bool { return yield(batch, nil) }) {
+			yield(FeedBatch{}, context.Cause(ctx))
 		}
 	}
 }
 
-// discoverFeeds calls followShard once for each present and future feed. It fails if the nodes keep omitting one, or listing fewer than knownCount.
-func (c *Client) discoverFeeds(ctx context.Context, knownCount int, order *feedOrder, followShard func(number int)) error {
-	for omissionCount := 0; ctx.Err() == nil; clock.SleepUntilDone(ctx, feedReportInterval) {
+// discoverFeeds calls followShard once for each present and future feed. It fails if the nodes keep listing fewer than knownCount.
+func (c *Client) discoverFeeds(ctx context.Context, knownCount int, merger *feedMerger, followShard func(number int)) error {
+	for followedCount, omissionCount := 0, 0; ctx.Err() == nil; clock.SleepUntilDone(ctx, feedReportInterval) {
 		startTime := time.Now()
-		feeds, err := c.listFeeds(ctx)
+		feedCount, err := c.CountFeeds(ctx)
 		if err != nil {
 			return fmt.Errorf("list the feeds: %w", err)
 		}
-		feedCount, omission := feeds.countShards(), feeds.checkComplete(knownCount)
-		if omissionCount, knownCount = omissionCount+1, max(knownCount, feedCount); omission == nil {
-			omissionCount = 0
+		if omissionCount++; feedCount >= knownCount {
+			omissionCount, knownCount = 0, feedCount
 		} else if time.Duration(omissionCount)*feedReportInterval > c.options.RetryTimeout {
-			return omission
+			return fmt.Errorf("%w: the cluster has no feed of shard %d, which release 0.4.0 has retired or a restore has omitted: "+
+				"reconcile its last records, and remove it from the checkpoint", ErrFeedTrimmed, knownCount-1)
 		}
-		order.runLocked(func() {
-			for order.listTime = startTime; len(order.shards) < feedCount; order.shards = append(order.shards, feedProgress{}) {
-				followShard(len(order.shards))
-			}
-		})
+		for isSet := merger.setShardCount(ctx, startTime, feedCount); isSet && followedCount < feedCount; followedCount++ {
+			followShard(followedCount)
+		}
 	}
 	return ctx.Err()
 }
@@ -279,20 +247,20 @@ func (c *Client) isFeedErrorPermanent(ctx context.Context, err error) bool {
 
 func isFeedUnavailable(err error) bool {
 	if refusal, isReply := errors.AsType[*ServerError](err); isReply && !errors.Is(err, ErrRetryTimeout) {
-		// The node may run an earlier release, or have yet to learn of a new shard.
-		return strings.Contains(refusal.Message, "feature version") || strings.Contains(refusal.Message, "unknown command") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
+		// The shard may be new, or the node may have yet to learn of it.
+		return strings.Contains(refusal.Message, "feature version") || strings.HasPrefix(refusal.Message, feedstream.CodeStream)
 	}
 	// A reply above resp.MaxReplySize fails each retry. ErrRetryTimeout has its last failure only as text.
 	return !errors.Is(err, ErrClosed) && !errors.Is(err, errFeedAtGateway) && !strings.Contains(err.Error(), resp.ErrProtocol.Error())
 }
 
 // readPage uses the shard's router if it has one.
-func (r *feedReader) readPage(ctx context.Context, cursor string) (Reply, error) {
+func (r *feedReader) readPage(ctx context.Context, cursor string, options ...string) (Reply, error) {
 	if !r.client.tracker.HasClusterID() {
 		return Reply{}, errFeedAtGateway
 	}
 	listArguments := func(tag string) []string {
-		return []string{"FEEDREAD", feedstream.FormatKey(r.client.tracker.GetIncarnation(), r.shardNumber, tag), cursor, feedPageLimit, r.format}
+		return append([]string{"FEEDREAD", feedstream.FormatKey(r.client.tracker.GetIncarnation(), r.shardNumber, tag), cursor, feedPageLimit, r.format}, options...)
 	}
 	current := r.client.layout.Load()
 	if index := slices.IndexFunc(current.shards, func(s *shard) bool { return s.number == r.shardNumber }); index >= 0 {
@@ -307,7 +275,10 @@ func (r *feedReader) readBatch(ctx context.Context, cursor string) (FeedBatch, e
 		return *page, nil
 	}
 	startTime := time.Now()
-	reply, err := r.readPage(ctx, cursor)
+	reply, err := r.readPage(ctx, cursor, feedstream.StatusOption)
+	if refusal, isReply := errors.AsType[*ServerError](err); isReply && strings.Contains(refusal.Message, "wrong number of arguments") { // The node runs release 0.5.0.
+		reply, err = r.readPage(ctx, cursor)
+	}
 	if err != nil {
 		return FeedBatch{}, err
 	}
@@ -319,9 +290,18 @@ func (r *feedReader) readBatch(ctx context.Context, cursor string) (FeedBatch, e
 		entry := entries.PopElement()
 		batch.Entries = append(batch.Entries, FeedEntry{ID: string(entry.PopElement().Bytes), Data: entry.PopElement().Bytes})
 	}
-	if reply.Count >= 2 {
+	if r.format == "RAW" {
 		batch.Raw = RawFeedStatus{LogTime: time.Duration(reply.PopElement().Integer), EpochKey: uint64(reply.PopElement().Integer), ReplyTime: time.Now()}
 		batch.Raw.IsAbsent = batch.Raw.EpochKey == 0
 	}
+	if reply.Count == 0 {
+		batch.status.hasMoved = r.client.layout.Load().table.HasMovedSlots()
+		return batch, nil
+	}
+	batch.status.timestamp = changereader.Timestamp(reply.PopElement().Integer)
+	if batch.status.servedSlots, err = slot.ParseSet(string(reply.PopElement().Bytes)); err != nil {
+		return FeedBatch{}, fmt.Errorf("%w: the slots in the reply to FEEDREAD: %w", resp.ErrProtocol, err)
+	}
+	batch.status.hasMoved = reply.PopElement().Integer != 0
 	return batch, nil
 }

@@ -3,46 +3,115 @@ package client
 import (
 	"bytes"
 	"context"
-	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/changereader"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// feedOrder keeps each key's records in order across a move: it delivers a slots-in only after the slots-out with the same ID.
-// A slots-reset names no source, so it follows the earlier records of all other shards.
-// That needs no state in the checkpoint, because those records are either behind a cursor, or are found by reading to the end.
-type feedOrder struct {
-	mutex sync.Mutex
-	// shards is indexed by number. It had every shard at listTime.
-	shards   []feedProgress
-	listTime time.Time
+// feedMerger drives a changereader.Reader. The goroutine of visitBatches owns it, and the others pass it tasks.
+type feedMerger struct {
+	reader    changereader.Reader[FeedEntry]
+	startTime time.Time
+	tasks     chan func()
+	// pages holds the undelivered page of each shard.
+	pages map[int]pendingPage
+	// ready holds batches that need no order.
+	ready []FeedBatch
 }
 
-type feedProgress struct {
-	completeTime time.Time
-	// moveID is that of the last delivered slots-out, or of a later slots-in or slots-reset. The IDs in a shard's feed increase.
-	moveID int64
+type pendingPage struct {
+	FeedBatch
+	filter feedFilter
+	// isTaken is closed with the page's last batch.
+	isTaken chan struct{}
 }
 
-func (o *feedOrder) runLocked(task func()) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	task()
+func newFeedMerger() *feedMerger {
+	return &feedMerger{startTime: time.Now(), tasks: make(chan func()), pages: map[int]pendingPage{}}
 }
 
-// isReleased reports whether the records that precede the arrival of slots, which was committed before receiveTime, have been delivered.
-func (o *feedOrder) isReleased(target int, moveID int64, isReset bool, receiveTime time.Time) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	areAllPast := o.listTime.After(receiveTime)
-	for shard, progress := range o.shards {
-		if !isReset && shard != target && progress.moveID == moveID {
-			return true
-		}
-		areAllPast = areAllPast && (shard == target || progress.moveID >= moveID || progress.completeTime.After(receiveTime))
+func (m *feedMerger) convertTime(localTime time.Time) clock.Instant {
+	return clock.Instant(localTime.Sub(m.startTime))
+}
+
+// The methods that take a context report whether they were done before its end.
+
+func (m *feedMerger) submitTask(ctx context.Context, task func()) bool {
+	select {
+	case m.tasks <- task:
+		return true
+	case <-ctx.Done():
+		return false
 	}
-	return areAllPast
+}
+
+func (m *feedMerger) sendUnordered(ctx context.Context, batch FeedBatch) bool {
+	return m.submitTask(ctx, func() { m.ready = append(m.ready, batch) })
+}
+
+func (m *feedMerger) setShardCount(ctx context.Context, requestTime time.Time, shardCount int) bool {
+	return m.submitTask(ctx, func() { m.reader.SetShardCount(m.convertTime(requestTime), shardCount) })
+}
+
+// sendPage returns once the reader needs the shard's next page.
+func (m *feedMerger) sendPage(ctx context.Context, batch FeedBatch, filter feedFilter) bool {
+	pending := pendingPage{batch, filter, make(chan struct{})}
+	page := changereader.Page[FeedEntry]{
+		Shard: batch.Shard, Records: batch.Entries, Events: listSlotEvents(batch.Entries), RequestTime: m.convertTime(batch.CompleteTime),
+		IsAtEnd: !batch.CompleteTime.IsZero(), Timestamp: batch.status.timestamp, ServedSlots: batch.status.servedSlots,
+	}
+	m.submitTask(ctx, func() {
+		m.pages[batch.Shard] = pending
+		m.reader.AddPage(m.convertTime(time.Now()), page)
+	})
+	select {
+	case <-pending.isTaken:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// visitBatches returns true if visit has ended the iteration, and false if ctx has.
+func (m *feedMerger) visitBatches(ctx context.Context, visit func(FeedBatch) bool) bool {
+	for ctx.Err() == nil {
+		if batch, found := m.takeBatch(); found {
+			if !visit(batch) {
+				return true
+			}
+			continue
+		}
+		select {
+		case task := <-m.tasks:
+			task()
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (m *feedMerger) takeBatch() (batch FeedBatch, found bool) {
+	if len(m.ready) > 0 {
+		batch, m.ready = m.ready[0], m.ready[1:]
+	} else if part, found := m.reader.TakeBatch(); found {
+		batch = m.convertBatch(part)
+	} else {
+		return batch, false
+	}
+	batch.ResolvedTimestamp = int64(m.reader.GetResolved())
+	return batch, true
+}
+
+func (m *feedMerger) convertBatch(part changereader.Batch[FeedEntry]) FeedBatch {
+	page := m.pages[part.Shard]
+	if page.Entries = part.Records; part.EndsPage {
+		delete(m.pages, part.Shard)
+		close(page.isTaken)
+	} else {
+		page.Cursor, page.CompleteTime = part.Records[len(part.Records)-1].ID, time.Time{}
+	}
+	return page.filter.filterBatch(page.FeedBatch)
 }
 
 // isSlotEvent matches no key or value, because quotes inside strings are escaped.
@@ -50,36 +119,17 @@ func isSlotEvent(entry FeedEntry) bool {
 	return bytes.Contains(entry.Data, []byte(`"command":"slots-`))
 }
 
-// sendInOrder passes batch to send, in several parts if it has a slots-in or slots-reset. It reports whether all were delivered.
-func (o *feedOrder) sendInOrder(ctx context.Context, batch FeedBatch, send func(FeedBatch) bool) bool {
-	var moveID int64
-	for index := 0; index < len(batch.Entries); index++ {
-		if !isSlotEvent(batch.Entries[index]) {
+var eventKinds = map[string]changereader.EventKind{"slots-out": changereader.SlotsOut, "slots-in": changereader.SlotsIn, "slots-reset": changereader.SlotsReset}
+
+// listSlotEvents omits the slots, which the order does not depend on.
+func listSlotEvents(entries []FeedEntry) (events []changereader.Event) {
+	for index, entry := range entries {
+		if !isSlotEvent(entry) {
 			continue
 		}
-		record, err := batch.Entries[index].DecodeRecord()
-		isReset := record.Command == "slots-reset"
-		if moveID = record.Amount; err != nil || record.Command != "slots-in" && !isReset {
-			continue
-		}
-		if index > 0 && !send(FeedBatch{Shard: batch.Shard, Entries: batch.Entries[:index:index], Cursor: batch.Entries[index-1].ID}) {
-			return false
-		}
-		batch.Entries, index = batch.Entries[index:], 0
-		o.runLocked(func() { o.shards[batch.Shard].moveID = moveID })
-		receiveTime := time.Now()
-		if !clock.PollUntil(ctx, minFeedInterval, minFeedInterval, func() bool { return o.isReleased(batch.Shard, moveID, isReset, receiveTime) }) {
-			return false
+		if record, err := entry.DecodeRecord(); err == nil && eventKinds[record.Command] != 0 {
+			events = append(events, changereader.Event{Index: index, Kind: eventKinds[record.Command], MoveID: uint64(record.Amount)})
 		}
 	}
-	if !send(batch) {
-		return false
-	}
-	o.runLocked(func() {
-		progress := &o.shards[batch.Shard]
-		if progress.moveID = max(progress.moveID, moveID); !batch.CompleteTime.IsZero() {
-			progress.completeTime = batch.CompleteTime
-		}
-	})
-	return true
+	return events
 }

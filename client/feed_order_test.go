@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // deliverFeeds reads each feed to its end again and again, beginning shard*delay after the start. It returns the delivered
@@ -19,12 +21,13 @@ import (
 func deliverFeeds(t *testing.T, feeds []string, delay time.Duration) (values []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	order := &feedOrder{shards: make([]feedProgress, len(feeds)), listTime: time.Now().Add(time.Hour)}
+	merger := newFeedMerger()
+	merger.reader.SetShardCount(clock.Instant(time.Hour), len(feeds))
 	var readers sync.WaitGroup
 	recordValues := func(batch FeedBatch) bool {
 		for _, entry := range batch.Entries {
 			if !strings.Contains(entry.ID, ":") {
-				order.runLocked(func() { values = append(values, entry.ID) })
+				values = append(values, entry.ID)
 			}
 		}
 		return true
@@ -39,11 +42,12 @@ func deliverFeeds(t *testing.T, feeds []string, delay time.Duration) (values []s
 		readers.Go(func() {
 			for time.Sleep(time.Duration(shard) * delay); ctx.Err() == nil; time.Sleep(time.Second) {
 				batch.CompleteTime = time.Now()
-				order.sendInOrder(ctx, batch, recordValues)
+				merger.sendPage(ctx, batch, nil)
 				batch.Entries = nil
 			}
 		})
 	}
+	merger.visitBatches(ctx, recordValues)
 	readers.Wait()
 	return values
 }

@@ -11,7 +11,9 @@ import (
 
 // FeedRecord is what one command or transaction has changed. docs/change-feed.md describes its fields. Strings may hold any bytes.
 type FeedRecord struct {
-	// UnixMilliseconds is the leader's wall time.
+	// Timestamp is the commit timestamp, in Unix microseconds. It does not decrease along the records of a key, and is 0 before feature version 6.
+	Timestamp int64 `json:"timestamp,omitzero"`
+	// UnixMilliseconds is Timestamp in milliseconds, or else the leader's wall time.
 	UnixMilliseconds    int64  `json:"time_ms,omitzero"`
 	LogTimeMilliseconds int64  `json:"log_time_ms,omitzero"`
 	User                string `json:"user,omitzero"`

@@ -13,12 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// feedOrder requires a consistent checkpoint: if a slots-in precedes its shard's cursor, so does the slots-out. FeedOldest and FeedEnd
+// The change reader requires a consistent checkpoint: if a slots-in precedes its shard's cursor, so does the slots-out. FeedOldest and FeedEnd
 // select a position in each shard separately, so this file finds those positions and the slot events after them, for computeFilters.
 
 // batchReader returns the page of a shard after cursor. It waits while the shard is unavailable.
@@ -34,9 +32,9 @@ func (c *Client) readFeedBatch(ctx context.Context, shard int, cursor string) (b
 
 // slotStatus is what a shard reports of its slots.
 type slotStatus struct {
-	// hasTable is false only if no slot has ever reached or left the shard.
-	hasTable bool
-	// servedSlots is empty if they are unknown, or without hasTable.
+	// hasMoved is false only if no slot has ever reached or left the shard.
+	hasMoved bool
+	// servedSlots is empty if they are unknown.
 	servedSlots slot.Set
 }
 
@@ -44,25 +42,8 @@ type slotStatus struct {
 type slotReader func(ctx context.Context, shard int) (slotStatus, error)
 
 func (c *Client) readSlotStatus(ctx context.Context, shard int) (slotStatus, error) {
-	for {
-		current := c.layout.Load()
-		index, isFound := current.table.FindShardByNumber(shard)
-		if !isFound {
-			return slotStatus{hasTable: true}, nil
-		}
-		reply, err := readShard(ctx, current.shards[index], routing.Read, "DBSIZE")
-		switch {
-		case err == nil && !routing.HasSlotTable(reply):
-			return slotStatus{}, nil
-		case err == nil:
-			_, servedSlots := routing.SplitSlotReport(reply, nil)
-			return slotStatus{true, servedSlots}, nil
-		case c.isFeedErrorPermanent(ctx, err): // The user's rules may deny DBSIZE. The feed's reads report every other failure.
-			return slotStatus{hasTable: current.table.HasMovedSlots()}, nil
-		case !clock.SleepUntilDone(ctx, feedReportInterval):
-			return slotStatus{}, ctx.Err()
-		}
-	}
+	batch, err := c.readFeedBatch(ctx, shard, FeedEnd)
+	return batch.status.slotStatus, err
 }
 
 // feedStart is the position at which a consumer begins to read one shard.
@@ -255,7 +236,7 @@ type feedStarter struct {
 	err    error
 }
 
-// selectStart waits for the other shards only if the checkpoint has a FeedOldest, and shard has a slot table.
+// selectStart waits for the other shards only if the checkpoint has a FeedOldest, and slots may have reached or left shard.
 func (s *feedStarter) selectStart(ctx context.Context, shard int) (*feedStart, error) {
 	if !slices.Contains(slices.Collect(maps.Values(s.checkpoint)), FeedOldest) {
 		return newFeedStart(s.checkpoint, shard)
@@ -272,7 +253,7 @@ func (s *feedStarter) selectStart(ctx context.Context, shard int) (*feedStart, e
 	return newFeedStart(s.checkpoint, shard)
 }
 
-// probeShard returns nil unless shard had no slot table after the read of its first page. Repeated calls return the same result.
+// probeShard returns nil unless no slot had reached or left shard after the read of its first page. Repeated calls return the same result.
 func (s *feedStarter) probeShard(ctx context.Context, shard int) (*feedStart, error) {
 	probe, _ := s.probes.LoadOrStore(shard, sync.OnceValues(func() (*feedStart, error) {
 		start, err := newFeedStart(s.checkpoint, shard)
@@ -283,7 +264,7 @@ func (s *feedStarter) probeShard(ctx context.Context, shard int) (*feedStart, er
 		if start.page = &page; err != nil {
 			return nil, err
 		}
-		if status, err := s.readSlots(ctx, shard); err != nil || status.hasTable {
+		if status, err := s.readSlots(ctx, shard); err != nil || status.hasMoved {
 			return nil, err
 		}
 		return start, nil
@@ -292,7 +273,7 @@ func (s *feedStarter) probeShard(ctx context.Context, shard int) (*feedStart, er
 }
 
 // resolveAllShards finds the position of each FeedOldest, and sends it as an empty batch, so that the consumer's
-// checkpoint is consistent before the first record of a shard with a slot table.
+// checkpoint is consistent before the first record of a shard whose slots have changed.
 func (s *feedStarter) resolveAllShards(ctx context.Context) (feedStarts, error) {
 	shardCount, err := s.countShards(ctx)
 	if err != nil {

@@ -10,27 +10,39 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
-// A node of release 0.4.0 lists only the shards that own slots.
-func TestFeedFailsIfTheNodesOmitAShardBelowTheHighest(t *testing.T) {
+// The user's rules may deny every command but those of the feed.
+func TestFeedTakesTheServedSlotsFromItsOwnReply(t *testing.T) {
 	node := startMockCluster(t, 1, 1)[0][0]
 	node.setScript(func(arguments []string) string {
-		if arguments[0] == "FEEDS" {
-			return string(resp.AppendCommand(nil, feedstream.FormatKey("a", 0, "0"), feedstream.FormatKey("a", 2, "1")))
+		if arguments[0] != "FEEDREAD" || arguments[len(arguments)-1] != feedstream.StatusOption {
+			return "-NOPERM the user may only read the feed\r\n"
 		}
-		return "-NOFEED the key is not the feed of shard 0\r\n"
+		return "*6\r\n$3\r\n7-1\r\n$3\r\n7-1\r\n*0\r\n:5000\r\n$3\r\n5-9\r\n:1\r\n"
 	})
-	client := dialMock(t, node, Options{RetryTimeout: time.Second})
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	feedCount, err := client.CountFeeds(ctx)
+	status, err := dialMock(t, node, Options{}).readSlotStatus(t.Context(), 0)
 	require.NoError(t, err)
-	require.Equal(t, 3, feedCount)
-	_, err = client.NewFeedCheckpoint(ctx, FeedEnd)
-	require.ErrorContains(t, err, "shard 1 owns no slot")
-	for _, err = range client.FollowFeed(ctx, nil) {
-		require.ErrorContains(t, err, "shard 1 owns no slot")
+	require.Equal(t, slotStatus{hasMoved: true, servedSlots: slot.Set{{First: 5, Last: 9}}}, status)
+}
+
+func TestFeedReadsANodeOfThePreviousRelease(t *testing.T) {
+	node := startMockCluster(t, 1, 1)[0][0]
+	node.setScript(func(arguments []string) string {
+		switch {
+		case arguments[0] == "FEEDS":
+			return string(resp.AppendCommand(nil, feedstream.FormatKey("a", 0, "0")))
+		case len(arguments) != 5:
+			return "-ERR wrong number of arguments for 'feedread' command\r\n"
+		}
+		return "*3\r\n$3\r\n7-1\r\n$3\r\n7-1\r\n*1\r\n*2\r\n$3\r\n7-1\r\n$2\r\n{}\r\n"
+	})
+	for batch, err := range dialMock(t, node, Options{}).FollowFeed(t.Context(), nil) {
+		require.NoError(t, err)
+		require.Equal(t, []FeedEntry{{ID: "7-1", Data: []byte("{}")}}, batch.Entries)
+		require.Zero(t, batch.ResolvedTimestamp)
+		break
 	}
 }
 

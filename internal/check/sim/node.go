@@ -9,7 +9,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/copycheck"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"

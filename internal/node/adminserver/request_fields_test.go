@@ -56,7 +56,7 @@ func TestRequestBodiesHaveNoFieldThatFourthReleaseRefuses(t *testing.T) {
 	// A sender sets these only in a request that release 0.4.0 could not execute.
 	conditionalFields := []string{
 		adminapi.MoveStepPath + ".LastGeneration", adminapi.StartEpochPath + ".feature_version", adminapi.GatewayFaultsPath + ".is_clock_stopped",
-		adminapi.StartEpochPath + ".disabled_slots",
+		adminapi.StartEpochPath + ".disabled_slots", adminapi.MoveStepPath + ".Timestamp",
 	}
 	data, err := os.ReadFile("testdata/request-fields-0.4.0.txt")
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/feedtext"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -21,7 +22,7 @@ const (
 	feedFormattingFactor = 8
 )
 
-// feedReadCommand is the read that FEEDREAD and XREAD queue: FEEDREAD stream cursor count FIELDS|JSON|RAW.
+// feedReadCommand is the read that FEEDREAD and XREAD queue: FEEDREAD stream cursor count FIELDS|JSON|RAW [STATUS].
 var feedReadCommand = command{name: "feedread", keys: singleKey}
 
 // nodeFeed is what a node's server knows of its shard's feed. It is zero on a gateway.
@@ -107,9 +108,21 @@ func (p *feedPage) collectEntries(stream kv.FeedStream, arguments [][]byte) (cur
 	return cursor, err
 }
 
+// feedStatus describes a shard at the end of its feed.
+type feedStatus struct {
+	epochKey    uint64
+	timestamp   kv.Timestamp
+	servedSlots slot.Set
+	// hasMoved is false if no slot has ever reached or left the shard.
+	hasMoved bool
+}
+
+// hasStatusOption takes the arguments of FEEDREAD after its name.
+func hasStatusOption(arguments [][]byte) bool { return len(arguments) > 4 }
+
 // appendFeedPage appends the cursor after the entries, the cursor after the last record of the feed, and the entries.
-// For RAW, the log time and epochKey follow. Both are 0 unless the shard runs.
-func appendFeedPage(output []byte, stream kv.FeedStream, epochKey uint64, r *session.Request) []byte {
+// For RAW, the log time and the epoch key follow, which are 0 unless the shard runs. The option STATUS adds the rest of status.
+func appendFeedPage(output []byte, stream kv.FeedStream, status feedStatus, r *session.Request) []byte {
 	state := stream.State
 	if state != nil && !state.IsTrackingChanges() && !state.IsFeedActive() {
 		return resp.AppendError(output, "ERR unsupported feature version: the feed begins once all members of the shard run release 0.4.0 or later")
@@ -121,18 +134,27 @@ func appendFeedPage(output []byte, stream kv.FeedStream, epochKey uint64, r *ses
 		if cursor == kv.FeedOldest { // The feed is empty, and the next read must not skip trimmed records.
 			cursor = stream.GetEnd()
 		}
-		var status []int64
-		if isKeyword(r.Arguments[3], "raw") {
-			status = []int64{int64(stream.GetLogTime()), int64(epochKey)}
-		}
-		output = appendFeedID(appendFeedID(resp.AppendArrayHeader(output, 3+len(status)), cursor), stream.GetEnd())
-		output = append(resp.AppendArrayHeader(output, int(page.entryCount)), page.entries...)
-		for _, value := range status {
-			output = resp.AppendInteger(output, value)
-		}
+		extra, extraCount := status.encodeElements(stream.GetLogTime(), r.Arguments)
+		output = appendFeedID(appendFeedID(resp.AppendArrayHeader(output, 3+extraCount), cursor), stream.GetEnd())
+		output = append(append(resp.AppendArrayHeader(output, int(page.entryCount)), page.entries...), extra...)
 	}
 	if r.ExtraCost = feedFormattingFactor * len(page.entries); cap(page.entries) <= 4*maxFeedPageSize {
 		feedPagePool.Put(page)
 	}
 	return output
+}
+
+// encodeElements returns what follows the entries in the reply to a FEEDREAD with arguments.
+func (s *feedStatus) encodeElements(logTime raft.LogTime, arguments [][]byte) (encoded []byte, elementCount int) {
+	if isKeyword(arguments[3], "raw") {
+		encoded, elementCount = resp.AppendInteger(resp.AppendInteger(encoded, int64(logTime)), int64(s.epochKey)), 2
+	}
+	if !hasStatusOption(arguments) {
+		return encoded, elementCount
+	}
+	var hasMoved int64
+	if s.hasMoved {
+		hasMoved = 1
+	}
+	return resp.AppendInteger(resp.AppendBulk(resp.AppendInteger(encoded, int64(s.timestamp)), s.servedSlots.String()), hasMoved), elementCount + 3
 }

@@ -55,6 +55,9 @@ func (s *NodeServer) runAfterConfirmation(c *connection, filterReply session.Rep
 }
 
 func runFeedRead(c *connection, arguments [][]byte) error {
+	if options := arguments[5:]; len(options) > 1 || len(options) == 1 && !isKeyword(options[0], "status") {
+		return errSyntax
+	}
 	if c.node != nil {
 		return c.queueFeedRead(arguments, func(output, reply []byte) []byte { return append(output, reply...) })
 	}
@@ -134,12 +137,12 @@ func (n *nodeSession) routeFeedRead(request *DataRequest, isConfirmed bool) erro
 	needsConfirmation := !isConfirmed && (isAbsent || shard == s.self.shard && !hasSlots)
 	switch {
 	case needsConfirmation && n.isGateway: // The wait would delay all clients that share the connection.
-		return n.redirectFeedRead(request, s.self.address)
+		return newFeedRedirect(request, s.self.address)
 	case needsConfirmation:
 		n.postponeFeedRead(request)
 	case isAbsent:
 		stream := kv.FeedStream{RetiredEnd: retiredEnd, IsStarting: shard < cluster.ShardCount}
-		n.connection.addReply(request.FilterReply(nil, appendFeedPage(nil, stream, 0, &session.Request{Arguments: request.Arguments[1:]})))
+		n.connection.addReply(request.FilterReply(nil, appendFeedPage(nil, stream, feedStatus{hasMoved: true}, &session.Request{Arguments: request.Arguments[1:]})))
 	case shard == s.self.shard:
 		s.feed.retiredEnd = retiredEnd
 		n.countDataRequest(false)
@@ -149,23 +152,24 @@ func (n *nodeSession) routeFeedRead(request *DataRequest, isConfirmed bool) erro
 		s.sessions.Counters.Redirects++
 		return codedError(fmt.Sprintf("MOVED %d %s", request.Slot, s.chooseMaster(shard).address))
 	default:
-		return n.redirectFeedRead(request, s.chooseMaster(shard).address)
+		return newFeedRedirect(request, s.chooseMaster(shard).address)
 	}
 	return nil
 }
 
-// redirectFeedRead returns ASK, or to a gateway that cannot follow it the error of its release, after which a client calls FEEDS again.
-func (n *nodeSession) redirectFeedRead(request *DataRequest, address string) error {
-	if n.isOutdatedGateway {
-		return codedError(fmt.Sprintf("%s key %s is not a current stream key: FEEDS lists the stream keys", feedstream.CodeStream, quoteArgument(request.Keys[0])))
-	}
+func newFeedRedirect(request *DataRequest, address string) error {
 	return codedError(fmt.Sprintf("ASK %d %s", request.Slot, address))
 }
 
 func (s *NodeServer) getFeedExecution() *session.Command {
 	if s.feed.execution == nil {
 		s.feed.execution = &session.Command{Cost: errorCost, IgnoresSlotTable: true, AppendRead: func(output []byte, state *kv.State, r *session.Request) []byte {
-			return appendFeedPage(output, kv.FeedStream{State: state, RetiredEnd: s.feed.retiredEnd}, s.replica.ComputeEpochKey(), r)
+			status := feedStatus{epochKey: s.replica.ComputeEpochKey()}
+			if hasStatusOption(r.Arguments) {
+				s.replica.RefreshTimestamp()
+				status.timestamp, status.servedSlots, status.hasMoved = state.GetTimestamp(), s.ListServedSlots(), state.HasSlotTable() || s.sessions.RequiresSlotTable
+			}
+			return appendFeedPage(output, kv.FeedStream{State: state, RetiredEnd: s.feed.retiredEnd}, status, r)
 		}}
 	}
 	return s.feed.execution

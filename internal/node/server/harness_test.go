@@ -61,6 +61,7 @@ type fakeReplica struct {
 }
 
 func (f *fakeReplica) GetState() *kv.State                  { return f.state }
+func (*fakeReplica) RefreshTimestamp()                      {}
 func (*fakeReplica) ComputeEpochKey() uint64                { return 1 }
 func (f *fakeReplica) GetRoute() replica.Route              { return f.route }
 func (*fakeReplica) GetFeatureVersion() raft.FeatureVersion { return raft.NewestFeatureVersion }

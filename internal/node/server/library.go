@@ -64,7 +64,7 @@ func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, er
 		c.setLibrary(otherLibrary, evidenceVersion)
 	case isKnown:
 		if c.node != nil {
-			c.node.isGateway, c.node.isOutdatedGateway = strings.HasPrefix(name, gatewayName), name == gatewayName
+			c.node.isGateway = strings.HasPrefix(name, gatewayName)
 		}
 		c.setLibrary(library, evidenceKnownName)
 	default:

@@ -26,6 +26,7 @@ type Replica interface {
 	GetStatus() replica.Status
 	GetFeatureVersion() raft.FeatureVersion
 	ComputeEpochKey() uint64
+	RefreshTimestamp()
 	CheckMachineMemory() error
 	ReportClientLease() clientlease.Report
 	ListUnreachable() []raft.NodeID

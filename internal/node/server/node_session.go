@@ -27,8 +27,6 @@ type nodeSession struct {
 	reportsSlots, verifiesIdentity bool
 	// isGateway is true after a gateway's library name.
 	isGateway bool
-	// isOutdatedGateway is true for a gateway of 0.4.0, which would pass ASK to its client.
-	isOutdatedGateway bool
 }
 
 // OpenSession implements Backend.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
@@ -36,6 +37,17 @@ func (s *NodeServer) addSlotReport(read readFunc) readFunc {
 		}
 		return output
 	}
+}
+
+// ListServedSlots returns the slots whose records in the replica's state are current.
+func (s *NodeServer) ListServedSlots() slot.Set {
+	switch status := s.replica.GetState().GetSlotStatus(); {
+	case s.replica.GetState().HasSlotTable():
+		return status.ListSlots(kv.SlotServed)
+	case s.sessions.RequiresSlotTable:
+		return nil
+	}
+	return s.slots
 }
 
 func answerSlotReport(c *connection, output []byte, arguments [][]byte) ([]byte, error) {

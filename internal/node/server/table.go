@@ -116,7 +116,7 @@ func init() {
 		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount, isSummedOverShards: true},
 		{name: "feeds", arity: 1, role: roleFeed, run: runFeeds},
 		{name: "asking", arity: 1, role: roleFeed, answer: answerAsking},
-		{name: "feedread", arity: 5, role: roleFeed, keys: singleKey, run: runFeedRead},
+		{name: "feedread", arity: -5, role: roleFeed, keys: singleKey, run: runFeedRead},
 		{name: "xread", arity: -4, role: roleFeed, keys: streamKeys, run: runStreamRead},
 
 		{name: "set", arity: -3, role: roleWrite, keys: singleKey, parseWrite: parseSet},

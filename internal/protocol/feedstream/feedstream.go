@@ -19,6 +19,9 @@ const (
 	CodeStream = "NOFEED"
 )
 
+// StatusOption, as the last argument of FEEDREAD, adds the shard's resolved timestamp, its served slots, and whether they have ever changed.
+const StatusOption = "STATUS"
+
 // FormatKey returns a stream key of shard. Unless tag hashes to one of its slots, a read is redirected with ASK.
 func FormatKey(incarnation string, shard int, tag string) string {
 	return fmt.Sprintf("feed:%s:%d:{%s}", incarnation, shard, tag)

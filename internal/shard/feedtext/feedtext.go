@@ -39,6 +39,9 @@ func (f *FieldFormatter) AppendFields(output []byte, record *kv.FeedRecord) []by
 
 func (w *fieldWriter) writeRecord(record *kv.FeedRecord) {
 	w.writeInteger("time_ms", int64(record.WallTime))
+	if record.Timestamp != 0 {
+		w.writeInteger("timestamp", int64(record.Timestamp))
+	}
 	w.writeInteger("log_time_ms", int64(record.LogTime)/1e6)
 	if len(record.User) > 0 {
 		w.writeBytes("user", record.User)
