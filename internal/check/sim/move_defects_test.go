@@ -40,7 +40,7 @@ func TestEveryDefectIsDetectedInMoves(t *testing.T) {
 	checkDetection(MoveOptions{Options: defaultOptions}, Check.IsSafety, defect.ReadIgnoresOwnership, defect.WriteBehindRelease, defect.PendingIgnoresRelease)
 }
 
-func TestStepWithoutTimestampIsDetectedInMoves(t *testing.T) {
+func TestEveryDefectIsDetectedInTimestamps(t *testing.T) {
 	defer func() { defect.Cut = "" }()
 	defect.Cut = defect.StepOmitsTimestamp
 	options := MoveOptions{Options: defaultOptions}
