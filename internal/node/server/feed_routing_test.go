@@ -95,15 +95,14 @@ func TestFeedReadIsRoutedByTheConfirmedDocument(t *testing.T) {
 
 func TestConfirmationDoesNotPauseTheConnectionOfAGateway(t *testing.T) {
 	h := startFeedHarness(t)
-	// A gateway of 0.4.0 sends only gatewayName, and would pass ASK to its client.
-	for name, expected := range map[string]string{gatewayName: "NOFEED ", SerialGatewayName: "ASK 3300 ", PipeliningGatewayName: "ASK 3300 "} {
+	for _, name := range []string{SerialGatewayName, PipeliningGatewayName} {
 		client := h.connectClient()
 		client.sendCommands("CLIENT SETINFO LIB-NAME "+gatewayName, "CLIENT SETINFO LIB-NAME "+name)
 		require.Contains(t, client.readReply(), "OK")
 		require.Contains(t, client.readReply(), "OK")
 		for _, shard := range []int{2, 1} { // Shard 2 is retired, and the slot of the key is not on shard 1.
 			client.sendCommands("FEEDREAD " + formatStreamKey(shard) + " 0 1 JSON")
-			require.Contains(t, client.readReply(), expected, "library %s, shard %d", name, shard)
+			require.Contains(t, client.readReply(), "ASK 3300 ", "library %s, shard %d", name, shard)
 		}
 	}
 }

@@ -16,14 +16,17 @@ const minLimitMargin, limitMargin, maxLimitMargin kv.WallTime = 400, 900, 1000
 const (
 	// medianInterval is the time for which a leader reuses the median.
 	medianInterval = 50 * time.Millisecond
+	// A sample that is more than maxSampleDelay behind the previous one replaces that only after backwardStepDelay.
+	maxSampleDelay    kv.WallTime = 50
+	backwardStepDelay             = 5 * time.Second
 	// resolveInterval separates the entries that readers of the feed cause in an idle shard.
 	resolveInterval = 400 * time.Millisecond
 )
 
 // timestampProposer is a leader's part in the commit timestamps (docs/internals/cuts.md).
 type timestampProposer struct {
-	// samples holds the last reading of each peer's clock.
-	samples []wallClockSample
+	// peers is in the order of their last messages.
+	peers []peerClock
 	// median is valid if hasMedian.
 	median    wallClockSample
 	hasMedian bool
@@ -38,9 +41,14 @@ type timestampProposer struct {
 	isLimitExceeded bool
 }
 
-// wallClockSample states that the clock of node had reached wallTime at the local readTime.
+type peerClock struct {
+	node raft.NodeID
+	wallClockSample
+	messageTime clock.Instant
+}
+
+// wallClockSample states that a clock had reached wallTime at the local readTime.
 type wallClockSample struct {
-	node     raft.NodeID
 	wallTime kv.WallTime
 	readTime clock.Instant
 }
@@ -78,8 +86,16 @@ func (r *Replica) receiveWallTime(message *raft.Message) {
 	if field == nil || *field == 0 {
 		return
 	}
-	p.samples = slices.DeleteFunc(p.samples, func(sample wallClockSample) bool { return sample.node == message.From })
-	p.samples = append(p.samples[max(len(p.samples)-2*raft.MaxMemberCount, 0):], wallClockSample{message.From, kv.WallTime(*field), r.options.Clock.Now().Raw})
+	now := r.options.Clock.Now().Raw
+	peer := peerClock{message.From, wallClockSample{kv.WallTime(*field), now}, now}
+	if index := slices.IndexFunc(p.peers, func(known peerClock) bool { return known.node == message.From }); index >= 0 {
+		// A message that has waited in a queue looks like a clock that has stepped back.
+		if known := p.peers[index].wallClockSample; peer.wallTime < known.extrapolateTo(now)-maxSampleDelay && now.Sub(known.readTime).Abs() < backwardStepDelay {
+			peer.wallClockSample = known
+		}
+		p.peers = slices.Delete(p.peers, index, index+1)
+	}
+	p.peers = append(p.peers[max(len(p.peers)-2*raft.MaxMemberCount, 0):], peer)
 }
 
 // findMedianWallTime returns false unless a majority of the voters has stated its clock within an election timeout.
@@ -88,9 +104,9 @@ func (r *Replica) findMedianWallTime(now clock.Instant) (median kv.WallTime, fou
 	if !p.hasMedian || now.Sub(p.median.readTime).Abs() >= medianInterval {
 		membership, _ := r.core.GetMembership()
 		wallTimes := append(make([]kv.WallTime, 0, raft.MaxMemberCount), r.readWallTime())
-		for _, sample := range p.samples {
-			if membership.IsVoter(sample.node) && now.Sub(sample.readTime).Abs() < r.options.Timing.ElectionTimeout {
-				wallTimes = append(wallTimes, sample.extrapolateTo(now))
+		for _, peer := range p.peers {
+			if membership.IsVoter(peer.node) && now.Sub(peer.messageTime).Abs() < r.options.Timing.ElectionTimeout {
+				wallTimes = append(wallTimes, peer.extrapolateTo(now))
 			}
 		}
 		slices.Sort(wallTimes)

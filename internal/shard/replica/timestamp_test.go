@@ -126,3 +126,17 @@ func TestTimestampOutlastsASnapshotAndANewEpoch(t *testing.T) {
 	runShard(shard, 30*time.Second)
 	require.Equal(t, previous+1, n.state.GetTimestamp(), "the start of the new history is the only entry with a stamp")
 }
+
+func TestDelayedResponsesDoNotHoldTheTimestampsBack(t *testing.T) {
+	shard := startTimestampedShard(t, make([]time.Duration, 3))
+	leader := shard[0]
+	measureTimestampError(t, shard)
+	require.NoError(t, leader.proposeValue())
+	for len(leader.inbox) == 0 {
+		runShard(shard, time.Millisecond)
+	}
+	leader.iterationDuration = 2 * time.Second
+	runShard(shard, leader.iterationDuration)
+	leader.iterationDuration = 0
+	require.InDelta(t, 0, measureTimestampError(t, shard), float64(2*time.Millisecond))
+}
