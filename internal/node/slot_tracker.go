@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,9 +48,11 @@ func newSlotTracker(n *node) *slotTracker {
 // processChanges runs in every iteration of the loop, between the replica and the server.
 func (t *slotTracker) processChanges() time.Duration {
 	n := t.node
-	isTableChanged := n.replica.GetState().GetSlotTableHash() != t.tableHash
-	if isTableChanged {
+	areRunsChanged := false
+	if n.replica.GetState().GetSlotTableHash() != t.tableHash { // Each chunk changes it.
+		previous := t.status
 		t.readTable()
+		areRunsChanged = !slices.Equal(t.status.Runs, previous.Runs) || t.status.Move.ID != previous.Move.ID || t.status.Move.Phase != previous.Move.Phase
 	}
 	if t.status.Move.Phase == kv.PhaseReleased {
 		if route := n.replica.GetRoute(); route.Leader == n.self.ID && route.Term != t.completedTerm {
@@ -57,7 +60,7 @@ func (t *slotTracker) processChanges() time.Duration {
 			t.moveHost.CompleteReleasedMove(t.status.Move.ID)
 		}
 	}
-	if view, version := n.members.view.Load(), t.gossip.GetTable().GetVersion(); isTableChanged || view != t.view || version != t.gossipVersion {
+	if view, version := n.members.view.Load(), t.gossip.GetTable().GetVersion(); areRunsChanged || view != t.view || version != t.gossipVersion {
 		t.view, t.gossipVersion = view, version
 		n.server.SetSlotMap(slot.NewClaimedMap(view.ShardCount, t.listClaims()))
 	}

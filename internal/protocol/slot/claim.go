@@ -1,5 +1,7 @@
 package slot
 
+import "slices"
+
 // Claim states that Shard has served Slots at or after the move with the ID Version. Version 0 precedes all moves.
 // Of the claims that contain a slot, the one with the highest Version names its newest owner.
 type Claim struct {
@@ -18,18 +20,40 @@ type Run struct {
 // NewClaimedMap gives each slot to the last of its claims with the highest Version. It ignores the claims
 // of shards from shardCount on. A slot without a claim belongs to shard 0.
 func NewClaimedMap(shardCount int, claims []Claim) *Map {
-	claims = append([]Claim{{}}, claims...)
-	var winners [Count]int32
-	for index, claim := range claims {
+	// Every node calls this several times for each move, so it visits the intervals between the bounds of ranges, and not each slot.
+	bounds := []int{0, Count}
+	for _, claim := range claims {
 		for _, slots := range claim.Slots {
-			for slot := slots.First; slot <= slots.Last && claim.Shard < shardCount; slot++ {
-				if claim.Version >= claims[winners[slot]].Version {
-					winners[slot] = int32(index)
+			bounds = append(bounds, slots.First, slots.Last+1)
+		}
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	intervals := make([]Run, len(bounds)-1)
+	for _, claim := range claims {
+		for _, slots := range claim.Slots {
+			for index, _ := slices.BinarySearch(bounds, slots.First); bounds[index] <= slots.Last && claim.Shard < shardCount; index++ {
+				if claim.Version >= intervals[index].Version {
+					intervals[index].Shard, intervals[index].Version = claim.Shard, claim.Version
 				}
 			}
 		}
 	}
-	return newVersionedMap(shardCount, func(slot int) (int, uint64) { return claims[winners[slot]].Shard, claims[winners[slot]].Version })
+	var runs []Run
+	for index, interval := range intervals {
+		interval.Range = Range{First: bounds[index], Last: bounds[index+1] - 1}
+		runs = appendRun(runs, interval)
+	}
+	return newMapOfRuns(shardCount, runs)
+}
+
+// appendRun extends the last of runs if next has its owner and version.
+func appendRun(runs []Run, next Run) []Run {
+	if last := len(runs) - 1; last >= 0 && runs[last].Shard == next.Shard && runs[last].Version == next.Version {
+		runs[last].Last = next.Last
+		return runs
+	}
+	return append(runs, next)
 }
 
 // ListRuns returns all runs in slot order. The caller must not modify them.

@@ -22,3 +22,32 @@ func TestHighestClaimOwnsEachSlotInAnyOrder(t *testing.T) {
 		require.Equal(t, Set{{50, 59}, {61, Count - 1}}, merged.GetSlots(1))
 	}
 }
+
+func TestClaimedMapGivesEachSlotToItsLastHighestClaim(t *testing.T) {
+	const shardCount = 4
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 30 {
+		claims := make([]Claim, random.IntN(8))
+		for index := range claims {
+			claims[index] = Claim{Shard: random.IntN(shardCount + 1), Version: random.Uint64N(3)}
+			for first := random.IntN(3) * random.IntN(Count/2); first < Count; first += 2 + random.IntN(Count/2) {
+				last := min(first+random.IntN(3)*random.IntN(Count/4), Count-1)
+				claims[index].Slots, first = append(claims[index].Slots, Range{first, last}), last
+			}
+		}
+		actual := NewClaimedMap(shardCount, claims)
+		var expected []Run
+		for number := range Count {
+			var winner Claim
+			for _, claim := range claims {
+				if claim.Shard < shardCount && claim.Version >= winner.Version && claim.Slots.Contains(number) {
+					winner = claim
+				}
+			}
+			if expected = appendRun(expected, Run{Range{number, number}, winner.Shard, winner.Version}); actual.FindShard(number) != winner.Shard {
+				t.Fatalf("slot %d of %v has owner %d, expected %d", number, claims, actual.FindShard(number), winner.Shard)
+			}
+		}
+		require.Equal(t, expected, actual.ListRuns())
+	}
+}

@@ -20,25 +20,24 @@ func NewEvenMap(shardCount int) *Map {
 
 // NewMap assigns each slot to findOwner(slot), which must be less than shardCount.
 func NewMap(shardCount int, findOwner func(slot int) int) *Map {
-	return newVersionedMap(shardCount, func(slot int) (int, uint64) { return findOwner(slot), 0 })
+	var runs []Run
+	for slot := range Count {
+		runs = appendRun(runs, Run{Range: Range{First: slot, Last: slot}, Shard: findOwner(slot)})
+	}
+	return newMapOfRuns(shardCount, runs)
 }
 
-func newVersionedMap(shardCount int, findOwner func(slot int) (shard int, version uint64)) *Map {
+func newMapOfRuns(shardCount int, runs []Run) *Map {
 	if shardCount < 1 || shardCount > Count {
 		panic(fmt.Sprintf("shardCount %d must be between 1 and %d", shardCount, Count))
 	}
-	m := &Map{sets: make([]Set, shardCount)}
-	for slot := range Count {
-		shard, version := findOwner(slot)
-		if last := len(m.runs) - 1; last >= 0 && m.runs[last].Shard == shard && m.runs[last].Version == version {
-			m.runs[last].Last = slot
-		} else {
-			m.runs = append(m.runs, Run{Range{First: slot, Last: slot}, shard, version})
-		}
-		m.owners[slot] = uint16(shard)
-	}
-	for _, run := range m.runs {
+	m := &Map{sets: make([]Set, shardCount), runs: runs}
+	for _, run := range runs {
 		m.sets[run.Shard] = m.sets[run.Shard].AppendRange(run.Range)
+		owners := m.owners[run.First : run.Last+1]
+		for index := range owners {
+			owners[index] = uint16(run.Shard)
+		}
 	}
 	return m
 }

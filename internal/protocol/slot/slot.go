@@ -6,16 +6,18 @@ import "bytes"
 // Count is the number of hash slots.
 const Count = 16384
 
-// crcTable is the table of CRC-16/XMODEM: polynomial 0x1021, initial value 0, no reflection.
-var crcTable = func() (table [256]uint16) {
-	for index := range table {
-		crc := uint16(index) << 8
-		for range 8 {
-			crc = crc<<1 ^ (crc>>15)*0x1021
+// crcTables[n] holds the CRC-16/XMODEM (polynomial 0x1021, initial value 0, no reflection) of each byte, followed by n zero bytes.
+var crcTables = func() (tables [8][256]uint16) {
+	for value := range 256 {
+		crc := uint16(value) << 8
+		for zeroCount := range tables {
+			for range 8 {
+				crc = crc<<1 ^ (crc>>15)*0x1021
+			}
+			tables[zeroCount][value] = crc
 		}
-		table[index] = crc
 	}
-	return table
+	return tables
 }()
 
 // ComputeSlot returns the slot of key. If the first "{" is followed by a "}" and the hash tag
@@ -27,8 +29,12 @@ func ComputeSlot(key []byte) int {
 		}
 	}
 	var crc uint16
+	// Only two of eight lookups depend on the previous ones. A move computes the slot of every key on every replica.
+	for t := &crcTables; len(key) >= len(t); key = key[len(t):] {
+		crc = t[7][key[0]^byte(crc>>8)] ^ t[6][key[1]^byte(crc)] ^ (t[5][key[2]] ^ t[4][key[3]] ^ t[3][key[4]] ^ t[2][key[5]] ^ t[1][key[6]] ^ t[0][key[7]])
+	}
 	for _, value := range key {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^value]
+		crc = crc<<8 ^ crcTables[0][byte(crc>>8)^value]
 	}
 	return int(crc % Count)
 }

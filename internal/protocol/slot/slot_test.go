@@ -1,6 +1,10 @@
 package slot
 
-import "testing"
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+)
 
 func TestComputeMatchesRedis(t *testing.T) {
 	// The expected values are replies of CLUSTER KEYSLOT on a Redis server.
@@ -8,6 +12,32 @@ func TestComputeMatchesRedis(t *testing.T) {
 		if actual := ComputeSlot([]byte(key)); actual != expected {
 			t.Errorf("key %q: expected slot %d, actual %d", key, expected, actual)
 		}
+	}
+}
+
+func TestComputeMatchesTheBitwiseDefinitionAtEveryLength(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for index := range 4000 {
+		key := make([]byte, index%40)
+		_, _ = random.Read(key)
+		key = bytes.ReplaceAll(key, []byte("{"), []byte("("))
+		var crc uint16
+		for _, value := range key {
+			crc ^= uint16(value) << 8
+			for range 8 {
+				crc = crc<<1 ^ (crc>>15)*0x1021
+			}
+		}
+		if actual, expected := ComputeSlot(key), int(crc%Count); actual != expected {
+			t.Fatalf("key %q: expected slot %d, actual %d", key, expected, actual)
+		}
+	}
+}
+
+func BenchmarkComputeSlot(b *testing.B) {
+	key := []byte("card:00012345678")
+	for b.Loop() {
+		key[0] = byte(ComputeSlot(key)) & 63
 	}
 }
 
