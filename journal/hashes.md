@@ -14,10 +14,23 @@ Only the first was built.
 | A record for each field, in a table of its own | Constant time for a field | Each of those mechanisms needs a second case, and deletion and expiry need background work |
 
 So a hash is limited to 2,000 fields, which one `HSET` of 4,096 arguments can set, and 256 KiB. Fields keep their order of insertion, as in a small hash of Redis, which lets the
-comparison with Valkey require equal bytes. With ten fields, a node answers `HGET` as fast as Valkey. At both limits it takes about 90 µs, 50 times as long, and `HSET` about 0.6 ms;
-[the results](../docs/results.md#hashes-and-scripts) have the runs. A sorted index in the record would shorten only the search, not the checksum of the whole record or the copy.
+comparison with Valkey require equal bytes. With ten fields, a node answers `HGET` as fast as Valkey. At both limits it took about 90 µs on a busy host, 50 times as long, and `HSET` about 0.6 ms.
+A sorted index in the record would shorten only the search, not the checksum of the whole record or the copy.
 
 A command on many fields puts them in a map, so `HSET`, `HDEL` and `HMGET` stay linear.
+
+## Large hashes
+
+`BenchmarkLargeHash` has 2,000 fields in 244 KB. A read takes 25 µs, most of it for the record's checksum. A write takes 89 µs: 52% for checksums, 35% to find the field and rebuild the hash, and the rest for copies.
+
+| Option | Gain | Verdict |
+|---|---|---|
+| Cache the location and a checksum of each field that was read, until the hash changes | A repeated read takes 0.3 µs. `HGET` of random fields through a gateway: 39,000 to 337,000 a second, beside 376,000 for ten fields and 816,000 for Valkey (one run each, three vCPUs) | Built. No format changes. The first read of a field after a write still takes 25 µs |
+| Index all fields at the first read | Not measured | It would slow a hash whose reads and writes alternate |
+| Verify the old record once in a write, not twice | About an eighth, from the profile | A bit that flips while the hash is rebuilt would get a valid checksum |
+| Write in constant time | | The replicas' state hash covers the whole record, and the feed carries the whole value. Both are stored formats |
+
+So `HSET` of such a hash stays at 2,100 to 2,400 a second with five replicas on two vCPUs, where Valkey takes 14,000 to 18,000.
 
 ## Short commands that copy much
 

@@ -12,20 +12,20 @@ import (
 )
 
 func listHashCommands() []command {
-	newRead := func(name string, arity int, read hashReader) command {
-		return command{name: name, arity: arity, role: roleRead, keys: singleKey, read: newHashReader(read), readsOnlyValues: true}
+	newRead := func(name string, arity int, read readFunc) command {
+		return command{name: name, arity: arity, role: roleRead, keys: singleKey, read: read, readsOnlyValues: true}
 	}
 	return []command{
-		newRead("hget", 3, readField),
-		newRead("hmget", -3, readFields),
-		newRead("hexists", 3, readFieldExists),
-		newRead("hstrlen", 3, readFieldLength),
-		newRead("hlen", 2, readFieldCount),
-		newRead("hgetall", 2, readAllFields),
-		newRead("hkeys", 2, newFieldLister(partField)),
-		newRead("hvals", 2, newFieldLister(partValue)),
+		newRead("hget", 3, newFieldReader(readField)),
+		newRead("hmget", -3, newHashReader(readFields)),
+		newRead("hexists", 3, newFieldReader(readFieldExists)),
+		newRead("hstrlen", 3, newFieldReader(readFieldLength)),
+		newRead("hlen", 2, newHashReader(readFieldCount)),
+		newRead("hgetall", 2, newHashReader(readAllFields)),
+		newRead("hkeys", 2, newHashReader(newFieldLister(partField))),
+		newRead("hvals", 2, newHashReader(newFieldLister(partValue))),
 		{name: "hscan", arity: -3, role: roleRead, keys: singleKey, read: readHashScan, readsOnlyValues: true, estimateExtraCost: estimateHashScanCost},
-		newRead("hrandfield", -2, readRandomFields),
+		newRead("hrandfield", -2, newHashReader(readRandomFields)),
 		{name: "hset", arity: -4, role: roleWrite, keys: singleKey, parseWrite: newFieldsParser(kv.OpHashSet)},
 		{name: "hmset", arity: -4, role: roleWrite, keys: singleKey, parseWrite: newFieldsParser(kv.OpHashSet), appendResult: appendStatusResult},
 		{name: "hsetnx", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newFieldsParser(kv.OpHashSetIfAbsent)},
@@ -86,6 +86,17 @@ func newHashReader(read hashReader) readFunc {
 			return appendError(output, errWrongType)
 		}
 		return read(output, r.Version, value, r.Arguments[1:])
+	}
+}
+
+// newFieldReader is newHashReader for a command that uses only the field in its first argument.
+func newFieldReader(read hashReader) readFunc {
+	return func(output []byte, state *kv.State, r *session.Request) []byte {
+		part, keyType, readSize := state.GetHashField(r.Arguments[0], r.Arguments[1])
+		if r.ExtraCost = readSize; keyType == kv.TypeString {
+			return appendError(output, errWrongType)
+		}
+		return read(output, r.Version, part, r.Arguments[1:])
 	}
 }
 

@@ -61,12 +61,19 @@ func (h Hash) CountFields() (fieldCount int) {
 
 // GetField returns the value of the first pair with that field.
 func (h Hash) GetField(name []byte) (value []byte, found bool) {
-	for field, value := range h.ListFields() {
-		if bytes.Equal(field, name) {
-			return value, true
+	start, end := h.locatePair(name)
+	_, value, _ = h[start:end].cutField()
+	return value, value != nil
+}
+
+// locatePair returns the offsets of the first pair with that field, or else an empty range.
+func (h Hash) locatePair(name []byte) (start, end int) {
+	for field, value, rest := h.cutField(); value != nil; field, value, rest = rest.cutField() {
+		if start, end = end, len(h)-len(rest); bytes.Equal(field, name) {
+			return start, end
 		}
 	}
-	return nil, false
+	return 0, 0
 }
 
 func (h Hash) isWellFormed() bool {

@@ -35,6 +35,7 @@ type keyTable struct {
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
 	scratch  []byte
+	fields   fieldCache
 	// descriptorCount is the number of stored records with a descriptor.
 	descriptorCount int
 	// hasUndeclaredAttributes is that of State.HasUndeclaredAttributes.
@@ -160,6 +161,7 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 func (t *keyTable) retireRecord(lookup *keyLookup) {
 	t.lockReaders()
 	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
+	t.fields.forgetRecord(&lookup.record)
 	summary := summarizeRecord(&lookup.record)
 	t.verifyChecksum(lookup.cell, checksumSize, summary.hash)
 	t.checksumUsage -= lookup.record.computeChecksumUsage(lookup.cell)
