@@ -71,7 +71,7 @@ const (
 	publishedStartOffset  = 72
 	checkpointIndexOffset = 80
 	checkpointBatchOffset = 88
-	quietOffset           = 96
+	wakeModeOffset        = 96
 	sequencedStartOffset  = 104
 	resultsEndOffset      = 112
 	followersOffset       = 128
@@ -97,8 +97,8 @@ type Segment struct {
 	// LeaderAck is the highest raft.LeaderAck.Index that a follower's service has received.
 	LeaderAck *Word
 
-	checkpointIndex, checkpointBatch, quiet *Word
-	followers                               []byte
+	checkpointIndex, checkpointBatch, wakeMode *Word
+	followers                                  []byte
 }
 
 // NewSegment interprets memory, which is zero when the grant opens.
@@ -115,7 +115,7 @@ func NewSegment(memory []byte) (*Segment, error) {
 		LeaderAck:       GetWord(memory, leaderAckOffset),
 		checkpointIndex: GetWord(memory, checkpointIndexOffset),
 		checkpointBatch: GetWord(memory, checkpointBatchOffset),
-		quiet:           GetWord(memory, quietOffset),
+		wakeMode:        GetWord(memory, wakeModeOffset),
 		followers:       memory[followersOffset:headerSize],
 	}, nil
 }
@@ -129,17 +129,13 @@ func (s *Segment) Close() {
 // IsClosed reports whether either side has completed Close.
 func (s *Segment) IsClosed() bool { return s.Published.end.IsClosed() }
 
-// SetQuiet is that of raft.Grant.
-func (s *Segment) SetQuiet(isQuiet bool) {
-	if isQuiet {
-		s.quiet.Publish(0, 1)
-	} else {
-		s.quiet.Publish(1, 0)
-	}
+// SetWakeMode is that of raft.Grant.
+func (s *Segment) SetWakeMode(mode raft.WakeMode) {
+	s.wakeMode.Publish(s.wakeMode.GetPosition(), uint64(mode))
 }
 
-// IsQuiet returns the last argument of SetQuiet.
-func (s *Segment) IsQuiet() bool { return s.quiet.GetPosition() != 0 }
+// GetWakeMode returns the last argument of SetWakeMode.
+func (s *Segment) GetWakeMode() raft.WakeMode { return raft.WakeMode(s.wakeMode.GetPosition()) }
 
 func (s *Segment) getFollowerWord(slot, number int) *Word {
 	return GetWord(s.followers, slot*followerSize+number*WordSize)

@@ -32,8 +32,9 @@ type routing struct {
 	submittedRound                Round
 	activeCount                   int
 	// hasQuorum is true if the service can commit without the other followers.
-	hasQuorum, isQuiet bool
-	submission         Submission
+	hasQuorum  bool
+	wakeMode   WakeMode
+	submission Submission
 	// permit is the last that was submitted.
 	permit          Permit
 	isPermitRevoked bool
@@ -212,7 +213,7 @@ func (d *delegation) awaitRoutes() clock.Instant {
 		return clock.Never
 	}
 	c, state, deadline := d.core, &d.routing, clock.Never
-	isQuiet := state.hasQuorum && !c.isLatencyRequested()
+	isQuiet := state.hasQuorum
 	for _, follower := range c.leader.followers {
 		switch route := &follower.route; {
 		case !route.isActive:
@@ -224,9 +225,9 @@ func (d *delegation) awaitRoutes() clock.Instant {
 			route.waitStart = clock.Never
 		}
 	}
-	if isQuiet != state.isQuiet {
-		state.isQuiet = isQuiet
-		if d.grant.SetQuiet(isQuiet); !isQuiet {
+	if mode := d.selectWakeMode(isQuiet); mode != state.wakeMode {
+		state.wakeMode = mode
+		if d.grant.SetWakeMode(mode); mode != WakeOnConfirmation {
 			// The service has not signalled the progress since the last consumption.
 			return c.now.Raw
 		}
@@ -236,6 +237,17 @@ func (d *delegation) awaitRoutes() clock.Instant {
 		return clock.Never
 	}
 	return deadline
+}
+
+// selectWakeMode keeps wake-ups rare while latencies are requested, because saturated CPUs also cause that request.
+func (d *delegation) selectWakeMode(isQuiet bool) WakeMode {
+	switch {
+	case !isQuiet:
+		return WakeOnProgress
+	case d.core.isLatencyRequested():
+		return WakeOnOwnSync
+	}
+	return WakeOnConfirmation
 }
 
 func getRouteDeadline(follower *progress) clock.Instant {

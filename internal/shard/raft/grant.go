@@ -54,8 +54,8 @@ type Grant interface {
 	CloseGrant()
 	// SubmitEntries copies submission, and reports whether the grant had space for it.
 	SubmitEntries(submission *Submission) bool
-	// SetQuiet lets the service wake a leader only for a confirmation, a confirmed round or a refusal.
-	SetQuiet(isQuiet bool)
+	// SetWakeMode replaces the mode, which is WakeOnProgress in a new grant.
+	SetWakeMode(mode WakeMode)
 
 	// TakeSequenced returns the entries that the service has appended since the last call, also under a grant that has
 	// closed meanwhile. They cover the last TakeProgress and GetCommit. The result is valid until the next call of a method.
@@ -85,6 +85,18 @@ func (c *Core) GetDelegatedRange() (id GrantID, lastIndex Index) {
 	}
 	return c.delegation.id, c.log.getLastIndex()
 }
+
+// WakeMode selects the events for which the service wakes a leader.
+type WakeMode uint8
+
+const (
+	// WakeOnProgress selects every sequenced entry, sync and answer.
+	WakeOnProgress WakeMode = iota
+	// WakeOnConfirmation selects confirmations, confirmed rounds and refusals.
+	WakeOnConfirmation
+	// WakeOnOwnSync adds the sync of each entry that the leader knows of, so that it can time its disk.
+	WakeOnOwnSync
+)
 
 // IsCommitDelegated reports whether this node leads, and a new entry would need neither a follower's process nor a sync of its own.
 func (c *Core) IsCommitDelegated() bool { return c.delegation.routing.hasQuorum }

@@ -42,14 +42,15 @@ type Permit struct {
 // ComputeTime returns the time of an entry that the service appends at now, if it may. That is never less than what
 // the leader would have chosen, because log time would gain the difference later.
 func (p *Permit) ComputeTime(now clock.Reading) (entryTime LogTime, isValid bool) {
-	age := p.computeAge(now)
+	age := p.ComputeAge(now)
 	if defect.PermitTimeStands {
 		return p.Time, true
 	}
 	return p.Time + LogTime(float64(age)/(1+p.MaxClockDrift)), age >= 0 && (age < p.Lifetime || defect.PermitNeverExpires)
 }
 
-func (p *Permit) computeAge(now clock.Reading) time.Duration {
+// ComputeAge returns the time since Reading on the slower of the two clocks.
+func (p *Permit) ComputeAge(now clock.Reading) time.Duration {
 	return measureSlowerInterval(p.Reading, now)
 }
 
@@ -126,7 +127,7 @@ func (d *delegation) updatePermit() (isDue bool) {
 	if previous.Number == 0 {
 		d.permits.number++
 	}
-	age := previous.computeAge(next.Reading)
+	age := previous.ComputeAge(next.Reading)
 	// A backward step of a clock would make the service's time fall behind.
 	isBehind := time.Duration(float64(next.Time-previous.Time)*(1+next.MaxClockDrift)) > age+time.Microsecond/2
 	extension := next.Lifetime - max(previous.Lifetime-age, 0)

@@ -79,8 +79,8 @@ func (s *Service) receiveAnswer(from raft.NodeID, message *grant.Message) {
 	sender.Match, sender.CommitAck = max(sender.Match, message.Match), max(sender.CommitAck, message.CommitAck)
 	sender.Round, sender.readerRound = max(sender.Round, message.Round), max(sender.readerRound, message.ReaderRound)
 	g.segment.RaiseFollower(message.Slot, &sender.ServiceProgress)
-	// The node clears the quiet flag before it reads the progress, so this load must follow the stores.
-	g.needsWake = g.needsWake || !g.segment.IsQuiet()
+	// The node sets the wake mode before it reads the progress, so this load must follow the stores.
+	g.needsWake = g.needsWake || g.segment.GetWakeMode() == raft.WakeOnProgress
 	s.markChanged(g)
 }
 

@@ -141,11 +141,20 @@ func (s *Service) publishRecord(g *openGrant, lastIndex raft.Index, record []byt
 		s.endGrant(g)
 		return
 	}
-	// A quiet leader learns of its sync with the confirmation, unless that has come first.
-	isAwaited := g.syncedIndex < g.submittedIndex && (!g.segment.IsQuiet() || g.confirmed >= g.lastIndex)
-	g.needsWake = g.needsWake || isAwaited || previousSize < wakeSize && ring.GetUsedSize() >= wakeSize
+	g.needsWake = g.needsWake || g.isSyncAwaited() || previousSize < wakeSize && ring.GetUsedSize() >= wakeSize
 	g.syncedIndex, g.follower.isAckDue = lastIndex, true
 	s.markChanged(g)
+}
+
+// isSyncAwaited reports whether the node must be woken for the record after syncedIndex.
+func (g *openGrant) isSyncAwaited() bool {
+	mode := g.segment.GetWakeMode()
+	if mode == raft.WakeOnOwnSync {
+		// The leader has taken the sequenced entries up to the confirmed one.
+		return g.syncedIndex < max(g.submittedIndex, g.confirmed)
+	}
+	// Otherwise a leader learns of its sync with the confirmation, unless that has come first.
+	return g.syncedIndex < max(g.submittedIndex, g.sequencer.lastIndex) && (mode == raft.WakeOnProgress || g.confirmed >= g.lastIndex)
 }
 
 // publishCommit precedes every message that vouches for the node. It reports whether the grant was open, and the node alive,

@@ -65,7 +65,7 @@ func TestShardsShareOneSyncAndWakeOnlyTheirLeaders(t *testing.T) {
 	var leaders, followers []*testGrant
 	for shard := range shardCount {
 		leader, follower := leading.openGrant(grant.ID(11+2*shard), shard), following.openGrant(grant.ID(21+2*shard), shard)
-		leader.segment.SetQuiet(true)
+		leader.segment.SetWakeMode(raft.WakeOnConfirmation)
 		submission := raft.Submission{Quorum: 2, Targets: []raft.Target{{Slot: 1, Node: raft.NodeID(follower.id), Grant: follower.id}}}
 		for offset := range raft.Index(shard + 1) {
 			submission.Entries = append(submission.Entries, newTestEntry(testStartIndex+1+offset, []byte{1}))
@@ -90,7 +90,7 @@ func TestShardsShareOneSyncAndWakeOnlyTheirLeaders(t *testing.T) {
 func TestFollowerWithoutALinkIsRefusedAtOnce(t *testing.T) {
 	m := newTestMachine(t, 1)
 	leader := m.openGrant(11, 0)
-	leader.segment.SetQuiet(true)
+	leader.segment.SetWakeMode(raft.WakeOnConfirmation)
 	submission := raft.Submission{
 		Quorum: 2, Targets: []raft.Target{{Slot: 1, Node: 21, Grant: 21}, {Slot: 2, Node: unreachableNode, Grant: 31}},
 		Entries: []raft.Entry{newTestEntry(testStartIndex+1, []byte{1})},

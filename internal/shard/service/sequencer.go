@@ -30,7 +30,7 @@ const (
 type Conditions struct {
 	Now      clock.Reading
 	WallTime kv.WallTime
-	// IsBusy is true if the machine has a high rate of writes.
+	// IsBusy is true if the machine has a high rate of writes, or scarce CPUs.
 	IsBusy bool
 }
 
@@ -39,7 +39,9 @@ type sequencer struct {
 	permit raft.Permit
 	// position is the end of the ring of sequenced entries, unless the permit is revoked.
 	position uint64
-	lastTime raft.LogTime
+	// lastIndex and lastTime are those of the last sequenced entry.
+	lastIndex raft.Index
+	lastTime  raft.LogTime
 	// queued writes await their entry, and sequenced ones their results. Readers know of the first markedCount of those.
 	queued, sequenced                     fifo.Queue[*Write]
 	queuedSize, sequencedSize, entryCount int
@@ -66,8 +68,13 @@ func (s *Service) SequenceWrites(conditions Conditions) {
 	}
 	s.sequencing = slices.DeleteFunc(s.sequencing, func(g *openGrant) bool {
 		q := &g.sequencer
+		previousReading := q.permit.Reading
 		if s.collectResults(g); q.queued.GetLength() > 0 {
 			s.collectSubmissions(g)
+		}
+		if q.permit.Reading != previousReading && q.permit.ComputeAge(conditions.Now) < 0 {
+			// The leader has read its clock after the host, so the permit is not valid yet. Its signal causes the next call.
+			return false
 		}
 		for !g.hasEnded && q.queued.GetLength() > 0 && (q.permit.Number == 0 || q.sequencedSize < windowSize && (q.entryCount < entryLimit || q.queuedSize >= fullEntrySize)) &&
 			s.sequenceEntry(g, &conditions) {
@@ -100,7 +107,7 @@ func (s *Service) sequenceEntry(g *openGrant, conditions *Conditions) bool {
 	if !isPublished {
 		return false
 	}
-	q.position, q.lastTime = position, s.entries[0].Time
+	q.position, q.lastIndex, q.lastTime = position, s.entries[0].Index, s.entries[0].Time
 	q.entryCount++
 	for range writeCount {
 		write := q.popQueued()
@@ -113,10 +120,9 @@ func (s *Service) sequenceEntry(g *openGrant, conditions *Conditions) bool {
 		s.refuseGrant(g, err)
 		return false
 	}
-	g.submittedIndex = g.lastIndex
 	s.sendEntry(g)
 	// Such a leader sends the entry to some followers itself.
-	g.needsWake = g.needsWake || !g.segment.IsQuiet()
+	g.needsWake = g.needsWake || g.segment.GetWakeMode() == raft.WakeOnProgress
 	s.markChanged(g)
 	return true
 }

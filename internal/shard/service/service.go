@@ -98,7 +98,7 @@ type openGrant struct {
 	commitSlot int
 
 	// lastIndex is the last entry that was added to the log, syncedIndex the last that was published,
-	// and submittedIndex the last that the node waits for.
+	// and submittedIndex the last that the node has submitted.
 	lastIndex, syncedIndex, submittedIndex raft.Index
 	// commit and confirmed may exceed lastIndex. commitAck is the last synced index whose commit was published.
 	commit, confirmed, commitAck raft.Index

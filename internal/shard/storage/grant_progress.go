@@ -61,10 +61,10 @@ func (g *grantWriter) SubmitEntries(submission *raft.Submission) bool {
 	return true
 }
 
-// SetQuiet implements raft.Grant.
-func (g *grantWriter) SetQuiet(isQuiet bool) {
+// SetWakeMode implements raft.Grant.
+func (g *grantWriter) SetWakeMode(mode raft.WakeMode) {
 	if g.segment != nil {
-		g.segment.SetQuiet(isQuiet)
+		g.segment.SetWakeMode(mode)
 	}
 }
 
