@@ -49,6 +49,7 @@ type backend struct {
 	writes localWrites
 	links  *looplink.Pool[*request]
 
+	admission     readAdmission
 	lastSessionID uint64
 	scheduled     fifo.Queue[*session]
 	awaitingTable map[*session]struct{}
@@ -148,14 +149,8 @@ func (b *backend) visitRouters(visit func(index int, router *router)) {
 	}
 }
 
-// checkTimeouts runs every routing.MonitorInterval.
+// checkTimeouts runs every routing.MonitorInterval, after the checks of the shards' routers.
 func (b *backend) checkTimeouts() {
-	b.readClock()
-	b.visitRouters(func(_ int, router *router) {
-		if router.CheckTimeouts(); router.NeedsSlotMap() {
-			b.tracker.RequestRefresh() // The shard may have new members.
-		}
-	})
 	b.recordOutages()
 	b.checkRetiredRouters()
 	b.repeatFanOuts()

@@ -27,8 +27,8 @@ const (
 	maxTargetFraction = 0.75
 )
 
-// A move is tried again after moveInterval. One that times out has stopped its client in vain, so moveBackOff follows it.
-const moveInterval, moveBackOff = 100 * time.Microsecond, time.Second
+// A move that times out has stopped its client in vain, so moveBackOff follows it.
+const moveBackOff = time.Second
 
 // workerLoad describes a worker to the others.
 type workerLoad struct {

@@ -86,6 +86,8 @@ type gateway struct {
 	options Options
 	workers []*worker
 	serviceParts
+	cpuLoad          affinity.LoadMeter
+	servicePlacement servicePlacement
 	// loop is that of the first worker. It runs the listener, and owns the fields below.
 	loop       *eventloop.Loop
 	listener   *eventloop.Listener
@@ -139,6 +141,7 @@ func Run(ctx context.Context, options Options) error {
 			g.postToWorkers(func(w *worker) { w.backend.visitRouters(func(_ int, router *router) { router.RetireConnections() }) })
 		})
 	})
+	g.goroutines.Go(func() { g.measureCPULoad(runContext) })
 	if store := options.Security; store == nil {
 		close(g.confirmedUsers)
 	} else {
@@ -184,12 +187,7 @@ func Run(ctx context.Context, options Options) error {
 	for index, w := range g.workers {
 		loops.Go(func() error {
 			defer g.stopWorkers()
-			if index < len(options.LoopCPUs) {
-				if err := affinity.PinGoroutine(options.LoopCPUs[index]); err != nil {
-					return err
-				}
-			}
-			return w.loop.Run(w.processIteration)
+			return options.runPinned(index, func() error { return w.loop.Run(w.processIteration) })
 		})
 	}
 	return cmp.Or(loops.Wait(), g.getSeedError())

@@ -17,6 +17,8 @@ const heldReadInterval = 50 * time.Microsecond
 
 // localReads answers the reads of one worker's clients and read links from the memory of the machine's leaders.
 type localReads struct {
+	// linkStage is that of the incoming links.
+	linkStage     eventloop.Stage
 	clock         readClock
 	queue         *sharedread.Queue[readWaiter]
 	tablesByShard map[int]*localTable
@@ -108,7 +110,7 @@ func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Dura
 
 // OpenLink implements server.LinkBackend. The sender has verified the identity of the node that its token names.
 func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) server.Link {
-	socket.SetStage(incomingLinkStage)
+	socket.SetStage(b.local.linkStage)
 	return &incomingLink{local: b.local, client: client, socket: socket, writes: &b.writes, streams: map[readlink.ProcessToken]*writeStream{}}
 }
 
@@ -118,6 +120,8 @@ func (link *incomingLink) HandleRequest(r *readlink.Request) {
 		link.handleWrite(r)
 	} else if table := link.local.tablesByToken[r.Token]; table == nil {
 		link.sendReply(r.Tag, readlink.StatusUnavailable, nil)
+	} else if link.local.queue.IsFull() {
+		link.sendReply(r.Tag, readlink.StatusBusy, nil)
 	} else if !link.local.addRead(readWaiter{table: table, link: link, tag: r.Tag, operation: r.Operation}, r.Command, r.Window) {
 		link.sendReply(r.Tag, readlink.StatusDeclined, nil)
 	}
@@ -128,7 +132,7 @@ func (link *incomingLink) IsIdle() bool { return link.unansweredCount == 0 }
 func (link *incomingLink) sendReply(tag readlink.Tag, status readlink.Status, payload []byte) {
 	link.unansweredCount--
 	if status == readlink.StatusAnswered && link.socket.CountUnsent() >= readlink.MaxUnsentSize {
-		status, payload = readlink.StatusDeclined, nil
+		status, payload = readlink.StatusBusy, nil
 	}
 	link.socket.Output = readlink.AppendReply(link.socket.Output, &readlink.Reply{Tag: tag, Status: status, Payload: payload})
 }

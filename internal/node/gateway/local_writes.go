@@ -106,7 +106,7 @@ func (link *incomingLink) handleWrite(request *readlink.Request) {
 }
 
 func (link *incomingLink) answerWrite(tag readlink.Tag, status readlink.Status, reply []byte) {
-	if link.socket.CountUnsent() >= readlink.MaxUnsentSize { // sendReply would decline a write that has executed.
+	if link.socket.CountUnsent() >= readlink.MaxUnsentSize { // sendReply would refuse a write that has executed.
 		status, reply = readlink.StatusUncertain, nil
 	}
 	link.sendReply(tag, status, reply)

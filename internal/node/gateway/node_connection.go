@@ -88,6 +88,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 	if c.isClosed {
 		return nil
 	}
+	socket.SetStage(c.shard.backend.links.Stage)
 	c.socket, c.handshakeCount = socket, 4
 	if login.TLS != nil {
 		socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"time"
 )
 
 const (
-	tickPeriod = 200 * time.Microsecond
-	// minPacedRate requests a second give a tick about three. Fewer would share no wake-up.
+	// The period grows from tickPeriod to maxTickPeriod with the scarcity of CPUs (journal/service-pacing.md).
+	tickPeriod, maxTickPeriod = 100 * time.Microsecond, 400 * time.Microsecond
+	// minPacedRate requests a second give a tick more than one. Fewer would share no wake-up.
 	minPacedRate = 15_000
 	// Pacing ends for pacingBackOff if the request rate falls to this fraction when it begins.
 	minRateFraction = 0.7
@@ -31,10 +33,20 @@ type loadSample struct {
 	requestCount uint64
 }
 
-func (w *worker) updateTickPeriod() {
+func (w *worker) updateTickPeriod(scarcity float64) {
 	b := w.backend
 	requestCount := b.counters.answeredReads + b.counters.answeredWrites + b.local.linkReadCount
-	w.loop.SetTickPeriod(w.pacer.selectPeriod(loadSample{b.coarseTime, requestCount}))
+	period := w.pacer.selectPeriod(loadSample{b.coarseTime, requestCount})
+	if period > 0 {
+		period += time.Duration(float64(maxTickPeriod-period) * scarcity)
+	}
+	w.loop.SetTickPeriod(period)
+}
+
+func (g *gateway) measureCPULoad(ctx context.Context) {
+	if err := g.cpuLoad.Run(ctx); err != nil {
+		g.options.Logger.Warn("the gateway will not adapt its batching to the load of the CPUs", "error", err)
+	}
 }
 
 // selectPeriod returns the tick period, or 0, until the next call.

@@ -41,7 +41,7 @@ func (g *gateway) startService(ctx context.Context) error {
 
 func (g *gateway) startSharedLog(ctx context.Context) (err error) {
 	linkOptions := machinelink.Options{MachineName: g.options.MachineName, LoadCluster: g.options.LoadCluster, Logger: g.options.Logger}
-	if g.service, err = sharedlog.NewServer(sharedlog.Options{Directory: g.options.ServiceDirectory, Commits: &g.commits, Options: linkOptions}); err != nil {
+	if g.service, err = sharedlog.NewServer(sharedlog.Options{Directory: g.options.ServiceDirectory, Commits: &g.commits, CPULoad: &g.cpuLoad, Options: linkOptions}); err != nil {
 		return err
 	}
 	g.linkDiversion = g.service.NewDiversion()
@@ -50,7 +50,7 @@ func (g *gateway) startSharedLog(ctx context.Context) (err error) {
 	}
 	g.updateServiceCertificates()
 	g.goroutines.Go(func() {
-		if err := g.service.Run(ctx); err != nil {
+		if err := g.runPlacedService(func() error { return g.service.Run(ctx) }); err != nil {
 			g.options.Logger.Error("the shared log has stopped", "error", err)
 		}
 	})

@@ -60,6 +60,7 @@ type session struct {
 	changedSlots []int
 	refusals     refusalSet
 	arrivals     arrivalLog
+	turn         admissionTurn
 
 	// isOrphaned is explained at maxOrphanAge.
 	isOrphaned bool
@@ -191,7 +192,7 @@ func (s *session) admitRequests() {
 			r.fanOut = nil
 			s.refuseWritesBehind(r)
 			s.answerWithFailure(r, errNoSlotMap)
-		case s.mayAdmit(r):
+		case s.mayAdmit(r) && (r.class.IsWrite() || s.backend.admission.admitRead(s)):
 			r.weight = max(s.expectedReplySize, minReadWeight)
 			if r.class.IsWrite() {
 				r.weight = max(s.expectedReplySize, minWriteWeight, r.valueCount*valueWeight)

@@ -9,11 +9,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// The events of read links follow those of the clients and the nodes.
-const (
-	incomingLinkStage eventloop.Stage = iota + 1
-	outgoingLinkStage
-)
+// queuedHandshakeInterval separates the TLS handshakes of a worker while reads wait for admission.
+const queuedHandshakeInterval = 10 * time.Millisecond
+
+// pollInterval bounds the sleep of a worker that has timeout checks or a move to continue.
+const pollInterval = 100 * time.Microsecond
 
 // worker is one event loop, with its own clients and its own connections to the nodes. No request passes between workers.
 type worker struct {
@@ -22,6 +22,7 @@ type worker struct {
 	server  *server.Server
 	pacer   pacer
 	balancer
+	timeoutChecks
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
@@ -36,14 +37,17 @@ func (g *gateway) addWorker(bootID string) error {
 		return err
 	}
 	w := &worker{loop: loop, backend: newBackend(g.options, loop, bootID)}
-	w.backend.links.Stage = outgoingLinkStage
 	w.backend.sumStatistics = func() statistics { return g.sumStatistics(w) }
 	settings := g.options.Settings
 	settings.Share = server.Share{Index: len(g.workers), Count: g.options.ThreadCount, SumCounters: func() server.Counters { return g.sumStatistics(w).connections }}
+	isLender := len(g.workers) == lenderIndex
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)
 	w.repeatTask(routing.MonitorInterval, func() {
-		w.backend.checkTimeouts()
-		w.updateTickPeriod()
+		w.beginTimeoutChecks()
+		w.updateTickPeriod(g.cpuLoad.GetScarcity())
+		if isLender {
+			g.placeService(w.pacer.isOn)
+		}
 		w.updateLoad(w.pacer.rate)
 		w.connectionCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
 		g.beginMove(w)
@@ -51,27 +55,47 @@ func (g *gateway) addWorker(bootID string) error {
 	loop.ObserveIterations(func(_, lag time.Duration) {
 		w.recordIteration(lag)
 		w.backend.local.recordLatencies(lag)
+		w.backend.admission.finishIteration(lag)
+		loop.SetEventLimit(min(int(lag/lagPerEvent), maxEventLimit))
 	})
+	if w.backend.local.linkStage, err = loop.AddStage(); err != nil {
+		return err
+	}
+	if w.backend.links.Stage, err = loop.AddStage(); err != nil {
+		return err
+	}
 	return loop.DisableParking()
 }
 
+// processIteration follows the reads of the clients' sockets, and precedes the writes to them.
 func (w *worker) processIteration() time.Duration {
+	b := w.backend
 	time.Sleep(w.loopLag)
 	w.continueMove()
-	w.backend.links.FlushLinks()
-	w.loop.DispatchStage(incomingLinkStage)
-	w.backend.writes.flushWrites()
-	w.backend.local.runQueue()
-	w.loop.DispatchStage(outgoingLinkStage)
-	w.backend.runSessions()
-	sleep := w.server.Process()
-	if w.backend.writes.flushWrites(); w.backend.scheduled.GetLength() == 0 {
-		if w.move != nil {
-			sleep = min(sleep, moveInterval)
-		}
-		return min(sleep, w.backend.local.getMaxSleep())
+	w.continueTimeoutChecks()
+	b.admission.admitWaiting()
+	b.links.FlushLinks()
+	w.loop.DispatchStage(b.local.linkStage)
+	b.writes.flushWrites()
+	b.local.runQueue()
+	w.loop.DispatchStage(b.links.Stage)
+	w.loop.RunTasks()  // These include the service's results.
+	b.local.runQueue() // A read that has met the lock of a table would otherwise wait for the next iteration.
+	b.runSessions()
+	sleep := min(w.server.Process(), b.local.getMaxSleep())
+	b.writes.flushWrites()
+	var handshakeInterval time.Duration
+	if b.admission.hasWaitingSessions() {
+		handshakeInterval, sleep = queuedHandshakeInterval, 0
 	}
-	return 0
+	w.server.SetHandshakeInterval(handshakeInterval)
+	switch {
+	case b.scheduled.GetLength() > 0:
+		return 0
+	case w.isChecking || w.move != nil:
+		return min(sleep, pollInterval)
+	}
+	return sleep
 }
 
 // repeatTask runs task now and after each interval.

@@ -36,9 +36,17 @@ func (c *connection) HandleHandshakeStep() {
 	c.server.startHandshakes()
 }
 
+// SetHandshakeInterval sets the least time between the starts of two TLS handshakes. The default is 0.
+func (s *Server) SetHandshakeInterval(interval time.Duration) { s.handshakeInterval = interval }
+
 func (s *Server) startHandshakes() {
 	for {
-		start, retryDelay, found := s.admission.pending.StartHandshake(time.Now())
+		now := time.Now()
+		if delay := s.lastHandshakeTime.Add(s.handshakeInterval).Sub(now); delay > 0 {
+			s.admission.handshakeTimer.Reset(delay)
+			return
+		}
+		start, retryDelay, found := s.admission.pending.StartHandshake(now)
 		if retryDelay > 0 {
 			s.admission.handshakeTimer.Reset(retryDelay)
 		}
@@ -48,6 +56,7 @@ func (s *Server) startHandshakes() {
 		if start.HasEvicted {
 			start.Evicted.closeAtPendingLimit()
 		}
+		s.lastHandshakeTime = now
 		start.Connection.socket.StartHandshake()
 	}
 }

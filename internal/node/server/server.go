@@ -63,6 +63,9 @@ type Server struct {
 	// parsedRules caches the first argument of RESTRICT.
 	parsedRules map[string]*security.Rules
 
+	handshakeInterval time.Duration
+	lastHandshakeTime time.Time
+
 	pendingLimit int
 	refused      *admission.PendingSet[*eventloop.Conn]
 	evictionLog  admission.RefusalLog

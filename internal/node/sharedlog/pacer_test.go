@@ -7,19 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyHighRateOfManyNodesIsPaced(t *testing.T) {
+func TestOnlyHighRateOfManyNodesOnScarceCPUsIsPaced(t *testing.T) {
 	var p pacer
 	now, recordCount := time.Unix(1, 0), uint64(0)
-	p.selectTickPeriod(now, 0, 0)
+	p.selectTickPeriod(now, 0, 0, 0)
 	for index, step := range []struct {
 		rate       uint64
 		grantCount int
-		isPaced    bool
-	}{{100, 64, false}, {20_000, 64, true}, {20_000, 2, false}, {20_000, 64, true}, {0, 64, false}} {
+		scarcity   float64
+		expected   time.Duration
+	}{{100, 64, 1, 0}, {20_000, 64, 1, maxTickPeriod}, {20_000, 2, 1, 0}, {20_000, 64, 0.5, maxTickPeriod / 2}, {20_000, 64, 0, 0}, {0, 64, 1, 0}} {
 		now, recordCount = now.Add(time.Second), recordCount+step.rate
-		require.Equal(t, step.isPaced, p.selectTickPeriod(now, recordCount, step.grantCount) > 0, "step %d", index)
+		require.Equal(t, step.expected, p.selectTickPeriod(now, recordCount, step.grantCount, step.scarcity), "step %d", index)
 		require.Zero(t, p.reserveSync(now), "step %d", index)
-		require.Equal(t, step.isPaced, p.reserveSync(now.Add(syncInterval/2)) > 0, "step %d", index)
+		require.Equal(t, syncTickCount*step.expected, p.reserveSync(now), "step %d", index)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -28,6 +29,8 @@ type Options struct {
 	Directory string
 	// Commits is that of service.Options.
 	Commits *grant.CommitTable
+	// CPULoad decides how long the server batches.
+	CPULoad *affinity.LoadMeter
 	machinelink.Options
 }
 
@@ -146,13 +149,14 @@ func (s *Server) sumStatistics() service.Statistics {
 func (s *Server) processIteration() time.Duration {
 	time.Sleep(s.loopLag)
 	now, totals, sleep := time.Now(), s.sumStatistics(), eventloop.Forever
-	s.loop.SetTickPeriod(s.pacer.selectTickPeriod(now, totals.RecordCount, totals.OpenGrantCount))
+	s.loop.SetTickPeriod(s.pacer.selectTickPeriod(now, totals.RecordCount, totals.OpenGrantCount, s.options.CPULoad.GetScarcity()))
 	if log := s.active; log != nil {
 		if s.hasSubmissions {
 			s.hasSubmissions = false
 			log.service.CollectRecords()
 		}
-		log.service.SequenceWrites(service.Conditions{Now: clock.System{}.Now(), WallTime: kv.WallTime(now.UnixMilli()), IsBusy: s.pacer.isBusy})
+		isBusy := s.pacer.isBusy || s.pacer.tickPeriod > 0
+		log.service.SequenceWrites(service.Conditions{Now: clock.System{}.Now(), WallTime: kv.WallTime(now.UnixMilli()), IsBusy: isBusy})
 		// The write starts first, because waking nodes takes longer.
 		if !log.isWriting && log.service.HasRecords() {
 			if delay := s.pacer.reserveSync(now); delay > 0 {

@@ -27,9 +27,10 @@ func PinGoroutine(cpu int) error {
 
 // SelectGatewayCPUs returns the CPUs for the event loops of the gateway at index, of gatewayCount that share cpus.
 // No two loops get the same. Otherwise the kernel wakes one on the CPU of another that wrote to it, where it
-// then waits for milliseconds (journal/read-links.md).
+// then waits for milliseconds. None gets a CPU of the followers, which run for as long (journal/read-latency.md).
 func SelectGatewayCPUs(cpus unix.CPUSet, index, gatewayCount int) (selected []int) {
-	for numbers := ListCPUs(cpus); index < len(numbers); index += gatewayCount {
+	leaderCPUs, _ := SplitByRole(cpus)
+	for numbers := ListCPUs(leaderCPUs); index < len(numbers); index += gatewayCount {
 		selected = append(selected, numbers[index])
 	}
 	return selected

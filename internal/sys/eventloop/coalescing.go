@@ -15,7 +15,7 @@ func (l *Loop) SetCoalescingPeriod(period time.Duration) { l.coalescingPeriod = 
 func (l *Loop) coalesceEvents(events []unix.EpollEvent, startTime, now, deadline time.Duration) time.Duration {
 	sleep := min(startTime+l.coalescingPeriod, deadline) - now
 	// A full batch may have left events in the kernel.
-	if sleep <= 0 || len(events) >= maxEventCount || l.countClientEvents(events) == 0 {
+	if sleep <= 0 || len(events) >= l.eventLimit || l.countClientEvents(events) == 0 {
 		return now
 	}
 	sleepRaw(sleep)

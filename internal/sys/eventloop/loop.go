@@ -67,11 +67,13 @@ type source struct {
 
 // Loop is an event loop. The zero value is not usable; call New.
 type Loop struct {
-	poller     *poller
-	sources    []source // indexed by descriptor
-	passive    passiveSet
-	events     [2 * maxEventCount]unix.EpollEvent // of both epoll sets
-	eventCount int
+	poller  *poller
+	sources []source // indexed by descriptor
+	passive passiveSet
+	stages  stageSets
+	events  []unix.EpollEvent // of the loop's set and the passive one
+	// eventLimit bounds the events of one wait.
+	eventLimit int
 	readBuffer []byte // shared by all connections
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
@@ -141,6 +143,7 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
 	l := &Loop{poller: poller, wakeFD: wakeFD, readBuffer: make([]byte, peerReadSize), stopped: make(chan struct{})}
+	l.SetEventLimit(maxEventCount)
 	l.resolveName, l.lateResolutions = resolveAddress, map[string]netip.AddrPort{}
 	for priority := range l.handshakeSlots {
 		l.handshakeSlots[priority] = make(chan struct{}, 1)
@@ -153,7 +156,7 @@ func New() (*Loop, error) {
 			return nil, err
 		}
 	}
-	if err := l.openPassiveSet(); err != nil {
+	if l.passive.epollFD, err = l.openInnerSet(); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("create the epoll set of passive connections: %w", err)
 	}
@@ -171,7 +174,6 @@ func (l *Loop) Run(process func() time.Duration) error {
 		if err != nil {
 			return err
 		}
-		l.eventCount = eventCount
 		startTime := readMonotonic()
 		dueTime := max(now, min(startTime, deadline))
 		l.stallStartTime = dueTime - lag
@@ -181,6 +183,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 			l.clientReadSize = max(minClientReadSize, peerReadSize/max(l.countClientEvents(l.events[:eventCount]), 1))
 		}
 		isClientOnly := l.dispatchEvents(l.events[:eventCount]) && startTime < deadline
+		l.dispatchOverdueStages()
 		l.runTimers(startTime)
 		isSkipped := isClientOnly && l.canSkipProcess != nil && l.canSkipProcess()
 		var sleep time.Duration
@@ -204,6 +207,13 @@ func (l *Loop) Run(process func() time.Duration) error {
 		now = l.coalesceEvents(l.events[:eventCount], startTime, now, deadline)
 	}
 	return nil
+}
+
+// SetEventLimit replaces the number of sockets that one iteration reads at most, which is at least 128.
+func (l *Loop) SetEventLimit(limit int) {
+	if l.eventLimit = max(limit, maxEventCount); len(l.events) < l.eventLimit+maxEventCount {
+		l.events = make([]unix.EpollEvent, l.eventLimit+maxEventCount)
+	}
 }
 
 // IsLagging reports whether the previous iteration took 50 ms or more. A handler that limits its work in
@@ -240,8 +250,8 @@ func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
 
 // dispatchEvents reports whether it has handled client events and nothing else.
 func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
-	isClientOnly = len(events) > 0 && len(events) < maxEventCount && l.countClientEvents(events) == len(events)
-	if len(events) >= maxEventCount {
+	isClientOnly = len(events) > 0 && len(events) < l.eventLimit && l.countClientEvents(events) == len(events)
+	if len(events) >= l.eventLimit {
 		// The kernel may hold peer events behind a backlog of client events.
 		for _, conn := range l.peerConns {
 			conn.readInput()
@@ -265,6 +275,13 @@ func (l *Loop) dispatchPriority(events []unix.EpollEvent, priority Priority) {
 		if source := &l.sources[event.Fd]; source.handleEvent != nil && source.priority == priority && source.stage == 0 {
 			source.handleEvent(event.Events)
 		}
+	}
+}
+
+// RunTasks runs the tasks that have been posted during this iteration. Only the process function may call it.
+func (l *Loop) RunTasks() {
+	if l.hasTasks.Load() {
+		l.runTasks()
 	}
 }
 

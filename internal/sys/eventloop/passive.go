@@ -23,8 +23,12 @@ func (c *Conn) SetPassive(isPassive bool) {
 	if c.state != stateOpen || c.loop.sources[c.fd].isPassive == isPassive {
 		return
 	}
+	c.changeEpollSet(func(source *source) { source.isPassive = isPassive })
+}
+
+func (c *Conn) changeEpollSet(selectSet func(*source)) {
 	_ = c.loop.controlDescriptor(unix.EPOLL_CTL_DEL, c.fd, 0) // fails only if the descriptor is not in the set
-	c.loop.sources[c.fd].isPassive = isPassive
+	selectSet(&c.loop.sources[c.fd])
 	if err := c.loop.controlDescriptor(unix.EPOLL_CTL_ADD, c.fd, c.interest); err != nil {
 		c.closeWithCause(err)
 	}
@@ -38,22 +42,24 @@ func (l *Loop) MutePassiveConns(duration time.Duration) {
 	}
 }
 
-func (l *Loop) openPassiveSet() error {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return err
+// openInnerSet returns a new epoll set, whose events wake the loop.
+func (l *Loop) openInnerSet() (fd int, err error) {
+	if fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return 0, err
 	}
-	l.passive.epollFD = fd
 	release := func() { closeDescriptor(fd) }
 	if err = l.registerDescriptor(fd, unix.EPOLLIN, source{priority: PriorityClient, release: release}); err != nil {
 		release()
 	}
-	return err
+	return fd, err
 }
 
 func (l *Loop) controlDescriptor(operation, fd int, events uint32) error {
 	if fd < len(l.sources) && l.sources[fd].isPassive {
 		return controlEpoll(l.passive.epollFD, operation, fd, events)
+	}
+	if fd < len(l.sources) && l.sources[fd].stage != 0 {
+		return controlEpoll(l.stages.epollFDs[l.sources[fd].stage], operation, fd, events)
 	}
 	return l.poller.controlDescriptor(operation, fd, events)
 }
@@ -70,7 +76,7 @@ func (l *Loop) collectEvents(now, deadline time.Duration) (eventCount int, err e
 	if set.isMuted {
 		deadline = min(deadline, set.muteEnd)
 	}
-	if eventCount, err = l.poller.waitForEvents(l.events[:maxEventCount], now, deadline); err != nil {
+	if eventCount, err = l.poller.waitForEvents(l.events[:l.eventLimit], now, deadline); err != nil {
 		return 0, err
 	}
 	isReady := slices.ContainsFunc(l.events[:eventCount], func(event unix.EpollEvent) bool { return int(event.Fd) == set.epollFD })

@@ -1,19 +1,87 @@
 package eventloop
 
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
 // A proxy's request passes several sockets. If each iteration reads all and then writes all, every hop takes most of
 // an iteration. Stages let the process function put each write directly behind the read that causes it.
+// Each has an epoll set of its own, so its events never wait behind a backlog of other clients (journal/gateway-scheduling.md).
 
 // Stage numbers the groups of client connections whose events the process function dispatches, from 1.
 type Stage uint8
 
-// SetStage leaves the events of the connection to DispatchStage, unless stage is 0.
-func (c *Conn) SetStage(stage Stage) { c.loop.sources[c.fd].stage = stage }
+const (
+	// maxStageDelay bounds the age of the input that a timer can find unread, and mistake for silence.
+	maxStageDelay = time.Millisecond
+	// laggingPollCount replaces the one poll of DispatchStage in a lagging loop, which would otherwise fall ever further behind.
+	laggingPollCount = 32
+)
 
-// DispatchStage handles this iteration's events of stage. The process function must call it for each stage in use.
+type stageSets struct {
+	// epollFDs is indexed by Stage. Its first element is unused.
+	epollFDs []int
+	events   []unix.EpollEvent
+	pollTime time.Duration
+}
+
+// AddStage returns a new stage. The process function must call DispatchStage for it.
+func (l *Loop) AddStage() (Stage, error) {
+	fd, err := l.openInnerSet()
+	if err != nil {
+		return 0, fmt.Errorf("create the epoll set of a stage: %w", err)
+	}
+	if l.stages.events == nil {
+		l.stages.epollFDs, l.stages.events = []int{-1}, make([]unix.EpollEvent, maxEventCount)
+	}
+	l.stages.epollFDs = append(l.stages.epollFDs, fd)
+	return Stage(len(l.stages.epollFDs) - 1), nil
+}
+
+// SetStage leaves the events of the connection to DispatchStage, unless stage is 0.
+func (c *Conn) SetStage(stage Stage) {
+	if stage == 0 || c.state == stateClosed {
+		return
+	}
+	c.changeEpollSet(func(source *source) {
+		source.stage, source.handleEvent = stage, func(events uint32) {
+			c.readIteration = 0
+			c.handleEvent(events)
+		}
+	})
+}
+
+// DispatchStage handles the events that stage has now, including those that have arrived during this iteration.
 func (l *Loop) DispatchStage(stage Stage) {
-	for _, event := range l.events[:l.eventCount] {
-		if source := &l.sources[event.Fd]; source.stage == stage {
-			source.handleEvent(event.Events)
+	l.stages.pollTime = readMonotonic()
+	for pollCount := 1; l.pollStage(stage) > 0 && l.isLagging && pollCount < laggingPollCount; {
+		pollCount++
+	}
+}
+
+func (l *Loop) pollStage(stage Stage) (eventCount int) {
+	// With a timeout of 0, the call fails only for an invalid argument.
+	eventCount, err := waitEpoll(l.stages.epollFDs[stage], l.stages.events, 0)
+	if err != nil {
+		panic(err)
+	}
+	for _, event := range l.stages.events[:eventCount] {
+		l.sources[event.Fd].handleEvent(event.Events)
+	}
+	return eventCount
+}
+
+// dispatchOverdueStages precedes the timers.
+func (l *Loop) dispatchOverdueStages() {
+	if len(l.stages.epollFDs) == 0 {
+		return
+	}
+	if now := readMonotonic(); now-l.stages.pollTime >= maxStageDelay && l.timers.getNextDeadline() <= now {
+		for stage := range Stage(len(l.stages.epollFDs) - 1) {
+			l.DispatchStage(stage + 1)
 		}
 	}
 }

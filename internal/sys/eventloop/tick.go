@@ -10,7 +10,7 @@ func (l *Loop) SetTickPeriod(period time.Duration) { l.tickPeriod = period }
 func (l *Loop) waitForTick(eventCount int, startTime, now time.Duration) time.Duration {
 	// The kernel extends the sleep by timerSlack. A full batch may have left events there.
 	sleep := startTime + l.tickPeriod - now - timerSlack
-	if sleep <= 0 || eventCount == 0 || eventCount >= maxEventCount {
+	if sleep <= 0 || eventCount == 0 || eventCount >= l.eventLimit {
 		return now
 	}
 	sleepRaw(sleep)
