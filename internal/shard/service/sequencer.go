@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// windowSize bounds the commands of a grant that await their results, and separately those that await their entry.
-	// It is within the smallest window of the leader's own admission, which takes over from there.
+	// windowSize bounds the commands of a grant that await their results. It is within the smallest window of the leader's own admission.
 	windowSize = 48 << 10
+	// maxQueuedSize bounds those that await their entry, because a declined write costs the node more than a queued one.
+	// Only a flood or a stall fills it, and the leader's admission then takes over.
+	maxQueuedSize = 1 << 20
 	// fullEntrySize bounds the time for which applying one entry delays reads.
 	fullEntrySize = 8 << 10
 	// maxEntryCount bounds the entries that await their results. Further writes share the next entry and its wake-up.

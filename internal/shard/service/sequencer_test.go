@@ -114,3 +114,18 @@ func TestWakeModeSelectsTheWakeUpsOfOneEntry(t *testing.T) {
 		require.Equal(t, test.expected, actual, "%+v", test)
 	}
 }
+
+func TestWritesBeyondTheWindowWaitInsteadOfGoingToTheNode(t *testing.T) {
+	const writeCount = 10_000
+	s := newSequencingTest(t)
+	for range writeCount {
+		s.submitDebit()
+	}
+	require.Zero(t, len(s.finished))
+	for range 100 * writeCount {
+		if s.submitDebit(); len(s.finished) > 0 {
+			break
+		}
+	}
+	require.Equal(t, readlink.StatusDeclined, s.finished[0].Status, "the queue is bounded")
+}

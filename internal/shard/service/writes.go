@@ -49,7 +49,7 @@ func (s *Stream) continueWith(id grant.ID, permitNumber uint64) bool {
 func (s *Service) SubmitWrite(write *Write) {
 	g := s.grantsByID[write.Grant]
 	switch {
-	case g == nil || g.sequencer.permit.Number == 0 || g.sequencer.queuedSize >= windowSize:
+	case g == nil || g.sequencer.permit.Number == 0 || g.sequencer.queuedSize >= maxQueuedSize:
 		s.finishWrite(write, readlink.StatusDeclined, nil)
 	case len(write.Command) == 0:
 		s.finishWrite(write, readlink.StatusAnswered, nil)

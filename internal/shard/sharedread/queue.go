@@ -123,10 +123,15 @@ func NewQueue[W any](options Options[W]) *Queue[W] {
 // IsEmpty reports whether RunQueue has nothing to do.
 func (q *Queue[W]) IsEmpty() bool { return len(q.requests)+len(q.waiting.active) == 0 }
 
+// IsFull reports whether AddRequest refuses every request.
+func (q *Queue[W]) IsFull() bool {
+	return max(len(q.requests), len(q.keys.keys))+q.waiting.keyCount >= maxQueuedCount || len(q.keys.data)+q.waiting.keySize >= maxQueuedSize
+}
+
 // AddRequest reports whether it has queued a read of keys, which it copies. window is that of
 // clientlease.Timer, or Untimed. A request without keys is the probe of a client-timed lease.
 func (q *Queue[W]) AddRequest(reader *Reader, keys [][]byte, window time.Duration, waiter W) bool {
-	if max(len(q.requests), len(q.keys.keys))+q.waiting.keyCount >= maxQueuedCount || len(q.keys.data)+q.waiting.keySize >= maxQueuedSize {
+	if q.IsFull() {
 		return false
 	}
 	sharedSlot := 0
