@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // Every machine keeps the first cluster file, which in the end lists none of the members.
@@ -123,6 +124,15 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 	require.NoError(t, cluster.Process.Stop())
 	cluster.Reopen()
+}
+
+func TestDeadVoterIsRemovedBeforeItsReplacementVotes(t *testing.T) {
+	clusterFile, machines := startMachines(t, 1, false)
+	machines["m3"].Kill()
+	startMachine(t, clusterFile, "m4", "--join")
+	output := testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 2)), "--from=m3", "m4=127.0.0.1")
+	require.Regexp(t, `(?s)add learner 4 .*remove node 3 .*promote node 4 `, output)
+	require.Equal(t, []raft.NodeID{1, 2, 4}, loadCluster(t, clusterFile).GetLayout(0).ListVoters())
 }
 
 func TestCancelEndsAChangeWhoseMachineNeverStarts(t *testing.T) {

@@ -28,6 +28,9 @@ func (o *Operator) preserveAddresses(ctx context.Context, leader topology.Node, 
 		return err
 	}
 	for _, next := range steps {
+		steps = append(slices.Clip(steps), next.reversedSteps...)
+	}
+	for _, next := range steps {
 		if err := next.layout.CheckAddresses(current); err != nil {
 			return adminclient.MarkPermanent(err)
 		}

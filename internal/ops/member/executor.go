@@ -127,7 +127,12 @@ func (e changeExecutor) executeStep(ctx context.Context, o *Operator, document *
 	}
 	leader, committed, err := o.fetchCommittedLayout(ctx, recorded.Shard)
 	if err == nil && committed.Revision.Number <= recorded.Revision.Number {
-		if err = o.preserveAddresses(ctx, leader, []step{next}, e.listenHosts); err == nil {
+		var selected []step
+		if selected, err = o.prepareStep(ctx, next); err == nil {
+			next = selected[0]
+			err = o.preserveAddresses(ctx, leader, []step{next}, e.listenHosts)
+		}
+		if err == nil {
 			err = o.applyStep(ctx, next)
 		}
 		if err == nil || errors.Is(err, ErrConcurrentChange) {

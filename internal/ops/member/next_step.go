@@ -29,6 +29,9 @@ func computeNextStep(document *configuration.Document, plan *configuration.Plan,
 		return step{}, false
 	}
 	next.layout.GroupEpoch = document.Revision.Epoch
+	for index := range next.reversedSteps {
+		next.reversedSteps[index].layout.GroupEpoch = document.Revision.Epoch
+	}
 	return next, true
 }
 

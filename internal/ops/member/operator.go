@@ -271,11 +271,16 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 		if o.store != nil && len(steps[shard]) > 0 || shard >= o.GetCluster().ShardCount { // A concurrent plan may have retired it.
 			return nil
 		}
-		for _, next := range steps[shard] {
-			if err := o.applyStep(ctx, next); err != nil {
+		for index := range steps[shard] {
+			selected, err := o.prepareStep(ctx, steps[shard][index])
+			if err != nil {
 				return err
 			}
-			o.reportProgress(1, shard, next.description)
+			copy(steps[shard][index:], selected)
+			if err := o.applyStep(ctx, selected[0]); err != nil {
+				return err
+			}
+			o.reportProgress(1, shard, selected[0].description)
 		}
 		if len(steps[shard]) == 0 && !slices.ContainsFunc(plan.targets[shard].Nodes, func(node topology.Node) bool { return node.IsDrained }) {
 			return nil
@@ -340,18 +345,35 @@ func retryUntilSettled(ctx context.Context, attempt func() error) error {
 	})
 }
 
+// prepareStep waits for the learner that next promotes. It returns next, or its reversedSteps if a quorum cannot rely on
+// the replaced voter. A promotion beside that voter would enlarge the quorum, so the loss of the new node could stop the shard.
+func (o *Operator) prepareStep(ctx context.Context, next step) ([]step, error) {
+	// The new voter may lead at once. The second wait covers the writes made during the first.
+	for pass := 0; next.promoted != nil && pass < 2; pass++ {
+		if err := o.waitUntilCaughtUp(ctx, *next.promoted); errors.Is(err, errPortCollision) {
+			return nil, errors.Join(fmt.Errorf("%w: %w", err, ErrConcurrentChange), o.removeLearner(ctx, *next.promoted))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	selected := []step{next}
+	if next.reversedSteps == nil {
+		return selected, nil
+	}
+	err := o.waitUntil(ctx, next.layout.Shard, "a leader", func() error {
+		health, err := o.observeCurrentShard(ctx, next.layout.Shard)
+		if err == nil && health.checkVoter(next.promoted.Replaces) != nil {
+			selected = next.reversedSteps
+		}
+		return err
+	})
+	return selected, err
+}
+
 // applyStep returns once the step is committed. The leader accepts each revision once, so repeating
 // a request is harmless.
 func (o *Operator) applyStep(ctx context.Context, next step) error {
 	shard, revision := next.layout.Shard, next.layout.Revision.Number
-	// The new voter may lead at once. The second wait covers the writes made during the first.
-	for pass := 0; next.promoted != nil && pass < 2; pass++ {
-		if err := o.waitUntilCaughtUp(ctx, *next.promoted); errors.Is(err, errPortCollision) {
-			return errors.Join(fmt.Errorf("%w: %w", err, ErrConcurrentChange), o.removeLearner(ctx, *next.promoted))
-		} else if err != nil {
-			return err
-		}
-	}
 	var committed topology.Layout
 	err := o.waitUntil(ctx, shard, "the step \""+next.description+"\"", func() error {
 		leader, err := o.findLeader(ctx, shard)

@@ -138,8 +138,8 @@ func resumeChanges(layout *topology.Layout) {
 	removeReplacedNodes(layout)
 }
 
-// CancelChanges removes the learners. A replacement that votes already is completed instead,
-// unless it is less healthy than the node that it replaces.
+// CancelChanges removes the learners. A replacement that votes already is completed instead, unless it is less
+// healthy than the node that it replaces. So is one that runs, if that node has been removed.
 func (p *Plan) CancelChanges() {
 	for shard := range p.targets {
 		cancelChanges(&p.targets[shard], func(node topology.Node) bool {
@@ -151,9 +151,12 @@ func (p *Plan) CancelChanges() {
 func cancelChanges(layout *topology.Layout, isRunning func(topology.Node) bool) {
 	layout.Nodes = slices.DeleteFunc(slices.Clone(layout.Nodes), func(node topology.Node) bool {
 		replaced := layout.FindNode(node.Replaces)
-		return node.IsLearner || replaced != nil && !isRunning(node) && isRunning(*replaced)
+		if node.IsLearner {
+			return node.Replaces == raft.None || replaced != nil || !isRunning(node)
+		}
+		return replaced != nil && !isRunning(node) && isRunning(*replaced)
 	})
-	removeReplacedNodes(layout)
+	resumeChanges(layout)
 }
 
 func removeReplacedNodes(layout *topology.Layout) {

@@ -182,6 +182,10 @@ func (s *simulation) advancePlan(group *simulatedGroup, document *configuration.
 	}
 	shard := plan.Changes[s.random.IntN(len(plan.Changes))].Shard
 	if next, found := computeNextStep(document, plan, shard, isRunning); found {
+		if next.reversedSteps != nil && !isRunning(*next.layout.FindNode(next.promoted.Replaces)) {
+			s.counts["reversed replacements"]++
+			next = next.reversedSteps[0]
+		}
 		s.sent = append(s.sent, sentStep{next, shard, document.Revision.Epoch, plan.ID})
 	} else {
 		s.editPlan(group, getLast(group.documents), plan.ID, func(next *configuration.Document, plan *configuration.Plan) { finishChange(next, plan, shard) })
@@ -348,7 +352,7 @@ func TestSimulatedPlansKeepEveryMemberListedAndEnd(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		assert.NoError(t, runSimulation(seed, counts), "seed %d", seed)
 	}
-	for _, event := range []string{"steps of shard 0", "steps of configuration group", "ended plans", "cancellations", "recoveries"} {
+	for _, event := range []string{"steps of shard 0", "steps of configuration group", "ended plans", "cancellations", "recoveries", "reversed replacements"} {
 		assert.Greater(t, counts[event], *seedCount/2, event)
 	}
 	t.Log(counts)

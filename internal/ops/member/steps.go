@@ -18,6 +18,9 @@ type step struct {
 	changesVoters bool
 	// promoted is the learner that becomes a voter, or nil.
 	promoted *topology.Node
+	// reversedSteps, unless nil, reach the layout of the following step in the opposite order: they remove
+	// the voter that promoted replaces, and then promote. See Operator.prepareStep.
+	reversedSteps []step
 }
 
 // computeSteps returns the steps from current to target. It completes one replacement before it
@@ -31,8 +34,27 @@ func computeSteps(current, target topology.Layout) []step {
 		if isEqual(next.layout, current) {
 			return steps
 		}
+		if count := len(steps); count > 0 {
+			steps[count-1].reversedSteps = reverseReplacement(steps[count-1], next)
+		}
 		steps, current = append(steps, next), next.layout
 	}
+}
+
+// reverseReplacement returns nil unless removal removes the predecessor of the node that promotion promotes, and leaves several other voters.
+func reverseReplacement(promotion, removal step) []step {
+	replacement := promotion.promoted
+	if replacement == nil || promotion.layout.FindNode(replacement.Replaces) == nil || removal.layout.FindNode(replacement.Replaces) != nil || removal.layout.CountVoters() < 3 {
+		return nil
+	}
+	first := step{layout: removal.layout, description: removal.description, changesVoters: true}
+	first.layout.Revision, first.layout.Nodes = promotion.layout.Revision, slices.Clone(removal.layout.Nodes)
+	learner := first.layout.FindNode(replacement.ID)
+	learner.IsLearner, learner.Replaces = true, replacement.Replaces
+	if first.layout.PreferredLeader == replacement.ID {
+		first.layout.PreferredLeader = first.layout.ListVoters()[0]
+	}
+	return []step{first, {layout: removal.layout, description: promotion.description, changesVoters: true, promoted: replacement}}
 }
 
 func (s *step) changeOneNode(target topology.Layout) {
@@ -85,7 +107,8 @@ func (s *step) copyFlags(target topology.Layout) {
 			}
 			node.IsDrained, node.Zone = planned.IsDrained, planned.Zone
 		}
-		if layout.FindNode(node.Replaces) == nil {
+		// A learner keeps the ID of a removed predecessor, so that a cancellation completes its replacement.
+		if layout.FindNode(node.Replaces) == nil && !node.IsLearner {
 			node.Replaces = raft.None
 		}
 	}
