@@ -16,8 +16,8 @@ const (
 )
 
 // FindMonitorPort returns the port of the named machine's metrics and status page. Machines that
-// share a host take consecutive ports from MonitorPort, in file order. found is false if the machine
-// is unknown or MonitorPort is 0.
+// share a host take consecutive ports from MonitorPort, in the order of listHostMachines. found is false if the
+// machine is unknown or MonitorPort is 0.
 func (c *Cluster) FindMonitorPort(name string) (port int, found bool) {
 	return c.findMachinePort(name, c.MonitorPort)
 }
@@ -42,17 +42,29 @@ func (c *Cluster) FindGatewayListenAddress(name string) (address string, found b
 }
 
 func (c *Cluster) findMachinePort(name string, firstPort int) (port int, found bool) {
-	index := slices.IndexFunc(c.Machines, func(machine Machine) bool { return machine.Name == name })
-	if index < 0 || firstPort == 0 {
+	machine, found := c.FindMachine(name)
+	if !found || firstPort == 0 {
 		return 0, false
 	}
-	port, host := firstPort, c.Machines[index].Host
-	for _, earlier := range c.Machines[:index] {
-		if earlier.Host == host || IsLoopback(earlier.Host) && IsLoopback(host) {
-			port++
+	return firstPort + slices.Index(c.listHostMachines(machine.Host), name), true
+}
+
+// listHostMachines returns the names of the machines of host in file order. If only one has nodes, it comes first,
+// because load balancers expect the successor of a retired machine on the configured ports. Machines on loopback keep their order.
+func (c *Cluster) listHostMachines(host string) (names []string) {
+	for _, machine := range c.Machines {
+		if machine.Host == host || IsLoopback(machine.Host) && IsLoopback(host) {
+			names = append(names, machine.Name)
 		}
 	}
-	return port, true
+	if len(names) == 1 || IsLoopback(host) {
+		return names
+	}
+	hasNodes := func(name string) bool { return HasMachine(c.Nodes, name) }
+	if index := slices.IndexFunc(names, hasNodes); index > 0 && !slices.ContainsFunc(names[index+1:], hasNodes) {
+		names[0], names[index] = names[index], names[0]
+	}
+	return names
 }
 
 // IsMachinePort reports whether port is reserved for a monitor or a gateway, including those of machines that may join later.

@@ -45,3 +45,25 @@ func TestGatewayPortMustBeUnused(t *testing.T) {
 		require.Contains(t, fmt.Sprint(err), expected)
 	}
 }
+
+func TestSuccessorOnTheHostOfARetiredMachineTakesItsPorts(t *testing.T) {
+	cluster := generateCluster(t, Plan{ShardCount: 1, ReplicaCount: 3, AllowInsecure: true, Machines: []Machine{
+		{Name: "a", Host: "192.0.2.1"}, {Name: "b", Host: "192.0.2.2"}, {Name: "retired", Host: "192.0.2.3"},
+	}})
+	requireOffsets := func(expectedOffsets map[string]int) {
+		for name, expected := range expectedOffsets {
+			gatewayPort, _ := cluster.FindGatewayPort(name)
+			monitorPort, _ := cluster.FindMonitorPort(name)
+			require.Equal(t, []int{cluster.GatewayPort + expected, cluster.MonitorPort + expected}, []int{gatewayPort, monitorPort}, name)
+		}
+	}
+	next := cluster.GetLayout(0).GetNextRevision()
+	next.Nodes = append(next.Nodes, Node{ID: 4, Machine: "successor", Host: "192.0.2.3"})
+	cluster = cluster.MergeLayouts(next)
+	requireOffsets(map[string]int{"a": 0, "retired": 0, "successor": 1})
+
+	next = next.GetNextRevision()
+	next.Nodes = append(next.Nodes[:2], next.Nodes[3])
+	cluster = cluster.MergeLayouts(next)
+	requireOffsets(map[string]int{"a": 0, "retired": 1, "successor": 0})
+}

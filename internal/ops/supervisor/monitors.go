@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
@@ -17,11 +16,25 @@ import (
 )
 
 // monitorSet holds the monitor server of each machine that has had a node of this supervisor.
-type monitorSet map[string]io.Closer
+type monitorSet map[string]*runningMonitor
 
-// startMonitors starts the servers that the current members need and that do not run yet.
+type runningMonitor struct {
+	port int
+	// stop closes the server, and ends the reloading of its security files.
+	stop func()
+}
+
+// startMonitors starts the servers that the current members need and that do not run on their ports yet.
 func (s *supervisor) startMonitors(ctx context.Context) error {
 	cluster := s.cluster.Load()
+	maps.DeleteFunc(s.monitors, func(name string, running *runningMonitor) bool {
+		port, found := cluster.FindMonitorPort(name)
+		hasMoved := found && port != running.port
+		if hasMoved {
+			running.stop()
+		}
+		return hasMoved
+	})
 	failures := map[string]error{}
 	for _, node := range s.selectNodes(cluster) {
 		if s.monitors[node.Machine] == nil && failures[node.Machine] == nil {
@@ -62,12 +75,15 @@ func (s *supervisor) startMonitor(ctx context.Context, cluster *topology.Cluster
 	if err != nil {
 		return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)
 	}
-	s.monitors[node.Machine] = server
+	s.monitors[node.Machine] = &runningMonitor{port, func() {
+		server.Close()
+		cancel()
+	}}
 	return nil
 }
 
 func (m monitorSet) closeServers() {
-	for _, server := range m {
-		server.Close()
+	for _, running := range m {
+		running.stop()
 	}
 }
