@@ -71,7 +71,12 @@ func (s *supervisor) selectPolledNodes(cluster *topology.Cluster, pollIndex int)
 
 // followMembers polls the nodes for new layouts until ctx is done.
 func (s *nodeSet) followMembers(ctx context.Context) {
+	s.group.Go(func() error {
+		s.dismissSavedWrites(ctx)
+		return nil
+	})
 	var lastWarningTime time.Time
+	var gatewayPort int
 	selector := rand.Int()
 	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
 		current, hasDocument := s.cluster.Load(), s.document.Load() != nil
@@ -89,6 +94,11 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		}
 		if s.cluster.Load().Incarnation != current.Incarnation {
 			continue // The layouts of the new incarnation are not known yet.
+		}
+		// The port changes when another machine of this host retires.
+		if port, _ := s.cluster.Load().FindGatewayPort(s.machineName); port != gatewayPort {
+			gatewayPort = port
+			s.gateways.requestUpdate(s.machineName)
 		}
 		err = errors.Join(err, s.updateIdleMonitor(ctx), s.startMonitors(ctx))
 		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {

@@ -60,11 +60,12 @@ type Core struct {
 	// leader is nil unless this node leads state.Term.
 	leader *leaderState
 
-	follower   followerState
-	delegation delegation
-	contact    contact
-	conflict   conflict
-	ping       pingState
+	follower    followerState
+	delegation  delegation
+	contact     contact
+	conflict    conflict
+	ping        pingState
+	observation Observation
 	// leaderFeatureVersion is that of the last append.
 	leaderFeatureVersion FeatureVersion
 	// keptLease is set only by the planted defect LeaseKeptOnRelease.
@@ -148,7 +149,9 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.handleReleaseResponse(message)
 		return
 	}
-	if message.Type != MessageLeaderSilent && message.Type != MessageLeaderHeard {
+	if message.Type == MessageLeaderSilent || message.Type == MessageLeaderHeard {
+		c.setSignal(message.From, signalReported, true)
+	} else {
 		c.setSignal(message.From, signalHeard, true)
 	}
 	if c.outage.exchangeLeaderReports(message); !c.isLoaded || c.hasConflict() {

@@ -70,6 +70,7 @@ func (c *Core) handleAppend(message *Message) {
 	c.acceptLatencyRequest(message)
 	c.renewPromise(message)
 	c.outage.recordLeaderContact(message.From)
+	c.observeLeader(request.Commit)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, request.Round)
 	state.isLagging, state.leaderConfirmed = request.IsLagging, request.Confirmed

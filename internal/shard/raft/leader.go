@@ -81,6 +81,7 @@ func (c *Core) becomeLeader(result electionResult) {
 	timing, cause := c.config.Timing, c.GetElectionCause()
 	c.election.cancelCampaign()
 	c.restart.endCheck()
+	c.observeLeader(c.log.getLastIndex())
 	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{

@@ -15,8 +15,10 @@ import (
 type peerSignal int
 
 const (
-	// signalHeard is any message. signalResponded is a response, which proves both directions of the link.
+	// signalHeard is any message but a report on the leader, which is signalReported.
+	// signalResponded is a response, which proves both directions of the link.
 	signalHeard peerSignal = iota
+	signalReported
 	signalResponded
 	// signalCanVote means that the peer could vote for this node. signalCanVoteQuickly adds a short round trip.
 	signalCanVote
@@ -95,10 +97,10 @@ func (t peerTable) clearSignal(signal peerSignal) {
 	}
 }
 
-// listHeardPeers returns the senders of the messages that arrived after since.
-func (t peerTable) listHeardPeers(since clock.Instant) (ids []NodeID) {
+// listPeers returns the peers that have shown one of signals after since.
+func (t peerTable) listPeers(since clock.Instant, signals ...peerSignal) (ids []NodeID) {
 	for index := range t {
-		if t[index].times[signalHeard] > since {
+		if slices.ContainsFunc(signals, func(signal peerSignal) bool { return t[index].times[signal] > since }) {
 			ids = append(ids, t[index].id)
 		}
 	}

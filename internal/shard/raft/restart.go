@@ -91,7 +91,7 @@ func (g *restartGuard) listProbedPeers() (peers []NodeID) {
 			peers = append(peers, member.ID)
 		}
 	}
-	for _, sender := range g.peers.listHeardPeers(beginning) {
+	for _, sender := range g.peers.listPeers(beginning, signalHeard) {
 		if g.isRestartCheckRunning() && !membership.IsVoter(sender) {
 			peers = append(peers, sender)
 		}

@@ -15,7 +15,8 @@ type Conditions struct {
 	// HeardPeers have sent a message recently. While there is a leader, a follower hears only that.
 	HeardPeers []NodeID `json:"heard_peers"`
 	// NeedsPeers is false if the node is a majority by itself.
-	NeedsPeers bool `json:"needs_peers"`
+	NeedsPeers  bool        `json:"needs_peers"`
+	Observation Observation `json:"observation,omitzero"`
 }
 
 // GetConditions returns the conditions at now.
@@ -23,6 +24,7 @@ func (c *Core) GetConditions(now clock.Reading) Conditions {
 	conditions := Conditions{IsClockStopped: c.clockStop.isActive, NeedsPeers: c.isLoaded && c.log.getMembership().CountQuorum() > c.countOwnVote()}
 	// Followers start to send to each other one silence timeout after their leader's last message.
 	since := now.Raw.Add(-max(2*c.getSilenceTimeout(), minIsolationTime))
-	conditions.HeardPeers = c.peers.listHeardPeers(since)
+	conditions.HeardPeers = c.peers.listPeers(since, signalHeard, signalReported)
+	conditions.Observation = c.getObservation()
 	return conditions
 }

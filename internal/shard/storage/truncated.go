@@ -11,6 +11,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
+const truncatedNameFormat = truncatedPrefix + "%d-%d.txt"
+
+// ParseTruncatedName returns the argument first of the SaveTruncated that has created the file name.
+func ParseTruncatedName(name string) (first raft.Position, isValid bool) {
+	_, err := fmt.Sscanf(name, truncatedNameFormat, &first.Index, &first.Term)
+	return first, err == nil && name == fmt.Sprintf(truncatedNameFormat, first.Index, first.Term)
+}
+
 // MayHaveLostCommit reports whether entry was in the log when a power loss may have erased the knowledge of its commit.
 func (s *Store) MayHaveLostCommit(entry *raft.Entry) bool {
 	return entry.Index <= s.uncertainEnd.Index && entry.Term <= s.uncertainEnd.Term
@@ -18,7 +26,7 @@ func (s *Store) MayHaveLostCommit(entry *raft.Entry) bool {
 
 // SaveTruncated durably stores text, which describes the entries from first onward, and returns the name of the file. It blocks.
 func (s *Store) SaveTruncated(first raft.Position, text []byte) (name string, err error) {
-	name = fmt.Sprintf("%s%d-%d.txt", truncatedPrefix, first.Index, first.Term)
+	name = fmt.Sprintf(truncatedNameFormat, first.Index, first.Term)
 	blocks := vfs.AllocateBlocks(vfs.RoundUpToBlock(len(text)))
 	copy(blocks[copy(blocks, text):], bytes.Repeat([]byte{' '}, vfs.BlockSize))
 	blocks[len(blocks)-1] = '\n'
