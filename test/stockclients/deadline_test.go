@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
@@ -22,6 +23,9 @@ func TestCallsEndAtTheirDeadline(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cards := createCards(t, cluster, 1)
 	callers := openCallers(t, libraries, cluster, cards)
+	// A majority of services with open grants would confirm reads without a lease.
+	otherNodes := cluster.Topology.Nodes[1:]
+	require.NoError(t, setGatewayFaults(t.Context(), cluster, otherNodes, faultapi.GatewayFaults{IsPaused: true}))
 	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes))
 	clocktest.WaitUntil(t, testcluster.Timeout, "every node has stopped", func() bool {
 		return !slices.ContainsFunc(cluster.Topology.Nodes, func(node topology.Node) bool { return !cluster.Faults.IsPaused(node) })
@@ -41,4 +45,5 @@ func TestCallsEndAtTheirDeadline(t *testing.T) {
 	}
 	calls.Wait()
 	require.NoError(t, cluster.Faults.ResumeNodes(cluster.Topology.Nodes))
+	require.NoError(t, setGatewayFaults(t.Context(), cluster, otherNodes, faultapi.GatewayFaults{}))
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
@@ -125,30 +124,6 @@ func TestUnboundedFreezeBreaksNoReadOfTheFastProfile(t *testing.T) {
 	}
 }
 
-// freezeAfterLateAcknowledgements uses up max_clock_pause, so that the default lease ends just before the promises.
-// A lease that is timed from the acknowledgements outlasts them by nearly the whole delay.
-func freezeAfterLateAcknowledgements(s *script) {
-	const delay = 2 * time.Second
-	// The wait below also lets the followers' reports show this fault. A leader with late acknowledgements hands over to a fast one.
-	separation := s.preventHandover()
-	// A pending entry would make the leader release (L6), or block the reads of its key.
-	for previous := s.getStatus(s.leader).Replica; s.err == nil && s.ctx.Err() == nil; {
-		s.sleepFor(1500 * time.Millisecond)
-		current := s.getStatus(s.leader).Replica
-		if current.LastIndex == previous.AppliedIndex {
-			break
-		}
-		previous = current
-	}
-	s.beginFault(delayLinks(faultapi.DirectionIn, delay), s.leader)
-	s.sleepFor(2 * s.cluster.Timing.HeartbeatInterval)
-	cut := s.beginFault(cutLinks(faultapi.DirectionOut), s.leader)
-	s.endFault(separation)
-	s.sleepFor(delay)
-	s.beginFault(freezeClocks(s.cluster.Timing.MaxClockPause), s.leader)
-	s.sleepFor(cut.record.Start + s.scaleTimeout(1) + delay - s.readClock())
-}
-
 func TestScenariosDetectPlantedDefects(t *testing.T) {
 	executable := filepath.Join(t.TempDir(), "leasekv")
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", "defects", "-o", executable, "../../../cmd/leasekv").CombinedOutput(); err != nil {
@@ -176,9 +151,8 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 	t.Run("lease-from-ack", func(t *testing.T) {
 		options := newTestOptions(t)
 		options.Executable, options.Environment = executable, []string{"LEASEKV_DEFECT=lease-from-ack"}
-		options.Profile, options.ReadMode, options.omitsPayments = topology.ProfileDefault, "", true
-		require.NoError(t, RunScenario(t.Context(), Scenario{shardSteps: freezeAfterLateAcknowledgements, isIdle: true}, options))
-		checkStatus(t, checkHistory(t, options), history.Violated, history.P3)
+		options.Profile, options.ReadMode = topology.ProfileDefault, ""
+		checkStatus(t, runAndCheck(t, "late-acks-freeze", options), history.Violated, history.P3)
 	})
 	t.Run("wiped-node-votes", func(t *testing.T) {
 		// The shard never serves again, so the run ends once the P6 expectation is recorded, and reads little back.

@@ -36,7 +36,7 @@ func runRandomSchedule(ctx context.Context, s *session) error {
 // listRandomShardSteps returns the scripts of the standard scenarios, and mixFaults equally often.
 func listRandomShardSteps() (steps []func(*script)) {
 	for _, scenario := range listStandardScenarios() {
-		if scenario.shardSteps != nil {
+		if scenario.shardSteps != nil && !scenario.omitsPayments {
 			steps = append(steps, scenario.shardSteps, mixFaults)
 		}
 	}

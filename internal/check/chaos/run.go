@@ -43,7 +43,7 @@ type Options struct {
 	shardDialInterval time.Duration
 	// acceptsQuorumReads lets any answer of a leader count for P5, for tests on a loaded host.
 	acceptsQuorumReads bool
-	// omitsPayments is for a test that needs a shard without new entries. An open hold causes one each second.
+	// omitsPayments is that of the Scenario.
 	omitsPayments bool
 
 	// The remaining fields describe the cluster that RunScenario starts.
@@ -124,6 +124,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	if scenario.isIdle {
 		options.Load.WriteRate = 0
 	}
+	options.omitsPayments = scenario.omitsPayments
 	if scenario.needsClientDriver {
 		options.Load.Driver = bench.DriverClient
 	}

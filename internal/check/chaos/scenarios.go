@@ -22,6 +22,8 @@ type Scenario struct {
 	isIdle            bool
 	needsClientDriver bool
 	needsService      bool
+	// omitsPayments gives the shards no new entries at all. An open hold causes one each second.
+	omitsPayments bool
 	// keepsProcesses means that shardSteps restarts no node.
 	keepsProcesses bool
 	isSoak         bool
@@ -101,6 +103,7 @@ func listStandardScenarios() []Scenario {
 		{Name: "late-acks", Description: "acknowledgements arrive 0.5 E late, and then the leader's sends are cut", shardSteps: delayAcknowledgements, keepsProcesses: true},
 		// Writes start rounds, and unconfirmed rounds make the leader step down (L6) before an overlong lease would end.
 		{Name: "late-acks-idle", Description: "likewise, idle", shardSteps: delayAcknowledgements, isIdle: true, keepsProcesses: true},
+		{Name: "late-acks-freeze", Description: "idle; acknowledgements arrive 2 s late, and the leader's clocks then freeze for max_clock_pause", shardSteps: freezeAfterLateAcknowledgements, isIdle: true, omitsPayments: true},
 		{Name: "transfer", Description: "transfers, with the old leader hearing late and then cut off", shardSteps: transferAndCut, keepsProcesses: true},
 		{Name: "partial-cut", Description: "idle; a minority loses only its links to the leader; no election", shardSteps: cutMinorityFromLeader, isIdle: true, keepsProcesses: true},
 		{Name: "one-way-cut", Description: "the leader can send but hears nobody", shardSteps: cutInbound, keepsProcesses: true},

@@ -181,3 +181,27 @@ func (s *script) pickMachine() []topology.Node {
 	machine := pickRandom(s.random, s.cluster.Machines).Name
 	return slices.DeleteFunc(slices.Clone(s.targetNodes), func(node topology.Node) bool { return node.Machine != machine })
 }
+
+// freezeAfterLateAcknowledgements uses up max_clock_pause, so that the default lease ends just before the promises.
+// A lease that is timed from the acknowledgements outlasts them by nearly the whole delay.
+func freezeAfterLateAcknowledgements(s *script) {
+	const delay = 2 * time.Second
+	// The wait below also lets the followers' reports show this fault. A leader with late acknowledgements hands over to a fast one.
+	separation := s.preventHandover()
+	// A pending entry would make the leader release (L6), or block the reads of its key.
+	for previous := s.getStatus(s.leader).Replica; s.err == nil && s.ctx.Err() == nil; {
+		s.sleepFor(1500 * time.Millisecond)
+		current := s.getStatus(s.leader).Replica
+		if current.LastIndex == previous.AppliedIndex {
+			break
+		}
+		previous = current
+	}
+	s.beginFault(delayLinks(faultapi.DirectionIn, delay), s.leader)
+	s.sleepFor(2 * s.cluster.Timing.HeartbeatInterval)
+	cut := s.beginFault(cutLinks(faultapi.DirectionOut), s.leader)
+	s.endFault(separation)
+	s.sleepFor(delay)
+	s.beginFault(freezeClocks(s.cluster.Timing.MaxClockPause), s.leader)
+	s.sleepFor(cut.record.Start + s.scaleTimeout(1) + delay - s.readClock())
+}

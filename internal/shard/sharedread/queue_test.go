@@ -216,3 +216,12 @@ func TestReadWaitsForASequencedCommitThatWritesItsSlotOrExpiresItsKey(t *testing
 	l.publishKeys("", "")
 	l.requireResults("short=; written=new", Untimed)
 }
+
+func TestLeaseCoversNoReadFromItsExpiry(t *testing.T) {
+	l := newTestLeader(t)
+	l.publishKeys("", "")
+	l.now = l.published.Lease.Expiry.Raw - 1
+	l.requireResults("a=", Untimed, "a")
+	l.now++
+	l.requireResults("a unavailable", Untimed, "a")
+}
