@@ -90,7 +90,7 @@ func (l *Load) prepareLoad(ctx context.Context) (err error) {
 	if l.options.Workload == WorkloadExpire {
 		l.expiry = newExpiryChecker(l.checker, l.options.getExpiryTime())
 	}
-	runtime.GC() // otherwise the preload's garbage starts a collection during the load
+	defer runtime.GC() // otherwise the garbage of the preload and the handshakes starts a collection during the load
 	return l.createDrivers(ctx)
 }
 

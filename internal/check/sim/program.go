@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 const (
@@ -158,10 +159,10 @@ func (p *process) runInBackground(job, complete func()) {
 	})
 }
 
-func (r observedReplica) ProposeEffects(command []byte, copies *kv.KeyCopies, precedingSize int, waiter replica.WriteWaiter) error {
+func (r observedReplica) ProposeEffects(write *writepolicy.Write, copies *kv.KeyCopies, waiter replica.WriteWaiter) error {
 	c, observed := r.process.node.cluster, &observedWrite{waiter, r.process}
-	c.writes[string(command)] = c.programs.writes[string(copies.Keys[0])]
-	err := r.Replica.ProposeEffects(command, copies, precedingSize, observed)
+	c.writes[string(write.Command)] = c.programs.writes[string(copies.Keys[0])]
+	err := r.Replica.ProposeEffects(write, copies, observed)
 	if err == nil {
 		r.process.writeWaiters = append(r.process.writeWaiters, observed)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -117,7 +118,8 @@ type sessionHost struct{ node *node }
 func (h sessionHost) Now() clock.Instant     { return clock.Instant(h.node.cluster.now) }
 func (sessionHost) FindSlotOwner(int) string { return "owner" }
 func (sessionHost) GuessLeader() string      { return "peer" }
-func (sessionHost) CheckMemory([]byte) error { return nil }
+
+func (sessionHost) GetConditions() writepolicy.Conditions { return writepolicy.Conditions{} }
 
 func (h sessionHost) FindOtherLeader(route replica.Route) string {
 	if route.Leader == raft.None || route.Leader == h.node.id {
@@ -163,9 +165,9 @@ func (r observedReplica) countReadWaiter(err error) error {
 	return err
 }
 
-func (r observedReplica) ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error {
+func (r observedReplica) ProposeWrite(write *writepolicy.Write, waiter replica.WriteWaiter) error {
 	observed := &observedWrite{waiter, r.process}
-	err := r.Replica.ProposePipelinedCommand(command, precedingSize, observed)
+	err := r.Replica.ProposeWrite(write, observed)
 	if err == nil {
 		r.process.writeWaiters = append(r.process.writeWaiters, observed)
 	}

@@ -38,7 +38,7 @@ type shardRoutes struct {
 
 func (b *backend) newShardRoutes(shard routing.Shard) shardRoutes {
 	routes := shardRoutes{
-		main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
+		main: b.newShardRoute(shard, false), bulk: b.newBulkRoute(shard), scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
 	}
 	routes.main.outageTime = b.coarseTime
 	routes.main.router.UseLinks(b)
@@ -60,6 +60,12 @@ func (s shardRoutes) selectRouter(r *request) *router {
 		return s.bulk.router
 	}
 	return s.main.router
+}
+
+func (b *backend) newBulkRoute(shard routing.Shard) *shardRoute {
+	s := b.newShardRoute(shard, false)
+	s.router.DeclareBulk()
+	return s
 }
 
 func (b *backend) newShardRoute(shard routing.Shard, requiresQuorum bool) *shardRoute {

@@ -2,11 +2,13 @@ package server
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -18,15 +20,29 @@ func answerClientDeadline(c *connection, output []byte, arguments [][]byte) ([]b
 	if err != nil || deadline < 0 {
 		return nil, fmt.Errorf("time %s of CLIENT DEADLINE must be a non-negative 64-bit integer", quoteArgument(arguments[2]))
 	}
-	c.deadlineMilliseconds = deadline
+	c.setDeadline(deadline)
 	return resp.AppendInteger(output, readDeadlineClock()), nil
 }
 
-// checkDeadline refuses a write whose request ID may have expired. It ends the connection, so that no later write overtakes it.
-func (c *connection) checkDeadline(write *kv.Command) error {
-	if len(write.RequestID) == 0 || c.deadlineMilliseconds == 0 || readDeadlineClock() < c.deadlineMilliseconds {
+func (c *connection) setDeadline(milliseconds int64) {
+	if c.deadlineMilliseconds = milliseconds; c.node != nil {
+		c.node.SetDeadline(c.getDeadline())
+	}
+}
+
+func (c *connection) getDeadline() clock.Instant {
+	return clock.Instant(min(c.deadlineMilliseconds, math.MaxInt64/int64(time.Millisecond))) * clock.Instant(time.Millisecond)
+}
+
+// checkArrival refuses a write whose request ID may have expired. It ends the connection, so that no later write overtakes it.
+func (c *connection) checkArrival(write *kv.Command) error {
+	if len(write.RequestID) == 0 {
+		return nil
+	}
+	err := writepolicy.CheckWrite(&writepolicy.Write{Class: writepolicy.Payment, Deadline: c.getDeadline()}, writepolicy.Conditions{Now: clock.System{}.ReadBoot()})
+	if err == nil {
 		return nil
 	}
 	c.isEnding = true
-	return codedError("TRYAGAIN the request arrived after its CLIENT DEADLINE")
+	return codedError("TRYAGAIN " + err.Error())
 }

@@ -40,7 +40,8 @@ func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.endTransaction()
 	c.setClient("", resp.Version2)
 	c.pinnedIncarnation = ""
-	c.deadlineMilliseconds, c.refusesLease = 0, false
+	c.setDeadline(0)
+	c.refusesLease = false
 	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()
 	if c.server.admission != nil {

@@ -109,7 +109,7 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 		if err := c.parseWrite(request); err != nil {
 			return err
 		}
-		if err := c.checkDeadline(request.write); err != nil {
+		if err := c.checkArrival(request.write); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -49,7 +50,7 @@ type fakeReplica struct {
 	leaseCheckCount int
 	// commitsAtOnce completes all proposals and reads in every iteration.
 	commitsAtOnce bool
-	// proposeErrors are returned by the next calls of ProposePipelinedCommand.
+	// proposeErrors are returned by the next calls of ProposeWrite.
 	proposeErrors []error
 	// maxProposalCount, unless 0, is the number of proposals from which writes are throttled.
 	maxProposalCount int
@@ -95,7 +96,7 @@ func (f *fakeReplica) WaitForRead(waiter replica.ReadWaiter) error {
 
 func (*fakeReplica) GetTimeSinceProgress() time.Duration { return time.Hour }
 
-func (f *fakeReplica) ProposePipelinedCommand(command []byte, _ int, waiter replica.WriteWaiter) (err error) {
+func (f *fakeReplica) ProposeWrite(write *writepolicy.Write, waiter replica.WriteWaiter) (err error) {
 	if f.route.Leader != selfID {
 		return replica.ErrNotLeader
 	}
@@ -106,7 +107,7 @@ func (f *fakeReplica) ProposePipelinedCommand(command []byte, _ int, waiter repl
 		err, f.proposeErrors = f.proposeErrors[0], f.proposeErrors[1:]
 	}
 	if err == nil {
-		f.proposals = append(f.proposals, proposal{slices.Clone(command), waiter})
+		f.proposals = append(f.proposals, proposal{slices.Clone(write.Command), waiter})
 	}
 	return err
 }

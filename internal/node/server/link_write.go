@@ -52,8 +52,7 @@ func (c *connection) allowsLinkWrite(command *command, arguments [][]byte) bool 
 
 // AllowsSequencing implements that method of replica.SequencingHost.
 func (s *NodeServer) AllowsSequencing() bool {
-	state := s.replica.GetState()
-	return !s.sessions.IsRemoved() && state.GetDataSize() < s.options.Cluster.MemoryLimit && state.HasPaymentCapacity() && s.replica.CheckMachineMemory() == nil
+	return !s.sessions.IsRemoved() && sessionHost{s}.GetConditions().Shortage == nil
 }
 
 // AppendSequencedReply implements that method of replica.SequencingHost.

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 // A blocked script continues at the next poll.
@@ -25,8 +26,8 @@ func (f *fakeReplica) CopyKeys(copies *kv.KeyCopies) error {
 	return prediction.CopyKeys(copies, f.state.GetTime())
 }
 
-func (f *fakeReplica) ProposeEffects(command []byte, _ *kv.KeyCopies, precedingSize int, waiter replica.WriteWaiter) error {
-	return f.ProposePipelinedCommand(command, precedingSize, waiter)
+func (f *fakeReplica) ProposeEffects(write *writepolicy.Write, _ *kv.KeyCopies, waiter replica.WriteWaiter) error {
+	return f.ProposeWrite(write, waiter)
 }
 
 func (*fakeReplica) CountCompletedBatches() uint64 { return 0 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -30,7 +31,7 @@ func (h sessionHost) FindSlotOwner(number int) string {
 	return h.chooseMaster(h.slotMap.FindShard(number)).address
 }
 
-func (h sessionHost) CheckMemory(command []byte) error {
+func (h sessionHost) GetConditions() writepolicy.Conditions {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
 	err := h.replica.CheckMachineMemory()
 	hasSettlementSpace := !errors.Is(err, replica.ErrMemoryExhausted) && state.GetDataSize()/settlementLimitFactor < limit
@@ -42,8 +43,5 @@ func (h sessionHost) CheckMemory(command []byte) error {
 		state.BeginSweep()
 		err, hasSettlementSpace = errors.New("this shard remembers as many payments as it can address"), false
 	}
-	if err == nil || state.IsDuplicateRequest(command) || hasSettlementSpace && state.IsSettlement(command) {
-		return nil
-	}
-	return err
+	return writepolicy.Conditions{Now: clock.System{}.ReadBoot(), Shortage: err, State: state, HasSettlementSpace: hasSettlementSpace}
 }

@@ -183,6 +183,7 @@ func init() {
 			{name: "slotreport", arity: 2, answer: answerSlotReport},
 			{name: "readlink", arity: 3, role: roleRead, run: runClientReadLink},
 			{name: "backpressure", arity: 2, answer: answerClientBackpressure},
+			{name: "class", arity: 3, answer: answerClientClass},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
 		}},

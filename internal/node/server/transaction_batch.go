@@ -100,7 +100,7 @@ func (c *connection) addBatchStep(batch *DataRequest, arguments [][]byte) error 
 	}
 	batch.transaction.AddWrite(&command.execution, step.write)
 	batch.write = &transactionWrite
-	return c.checkDeadline(step.write)
+	return c.checkArrival(step.write)
 }
 
 // transactionWrite marks a DataRequest as a write without a request ID.

@@ -23,7 +23,7 @@ const (
 // router, where they can still be cancelled or refused. In the socket, they would execute after their
 // deadlines, and delay everyone until long after the overload (journal/write-backpressure.md).
 type congestionWindow struct {
-	isRequested bool
+	isRequested, hasClass bool
 	// size is 0 while there is no limit. It has grown for the replies up to grownCount.
 	size, grownCount int
 	// recoveryCount is the number of requests that were sent before the last reduction.
@@ -35,6 +35,21 @@ func (c *Connection[P]) requestBackpressure() {
 	if !c.congestion.isRequested && c.deadline.nodeTime != 0 && c.inFlight.GetLength() > 0 {
 		c.congestion.isRequested = true
 		c.sendCommand(func(resp.Reply) {}, "CLIENT", "BACKPRESSURE")
+	}
+}
+
+// The arguments of CLIENT CLASS. A leader cannot see the payments that take a write channel, and would pace the other
+// writes of their client, which a payment may have to follow.
+const bulkClass, paymentClass = "BULK", "PAYMENTS"
+
+// DeclareBulk makes the leader pace all writes without a request ID. It must precede the first request.
+func (r *Router[P]) DeclareBulk() { r.writeClass = bulkClass }
+
+// declareClass precedes each write without a request ID. It ignores the error of an earlier release, which paces no write.
+func (c *Connection[P]) declareClass() {
+	if !c.congestion.hasClass && c.deadline.nodeTime != 0 && c.router.writeClass != "" {
+		c.congestion.hasClass = true
+		c.sendCommand(func(resp.Reply) {}, "CLIENT", "CLASS", c.router.writeClass)
 	}
 }
 

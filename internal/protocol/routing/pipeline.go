@@ -196,6 +196,9 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 }
 
 func (c *Connection[P]) sendNextRequest(queue *fifo.Queue[Request[P]]) {
+	if queue.Peek().Class == PlainWrite {
+		c.declareClass()
+	}
 	if queue.Peek().Class.IsWrite() {
 		c.requestBackpressure()
 	} else if queue.Peek().Slot == WholeShard {

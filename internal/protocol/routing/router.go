@@ -41,7 +41,9 @@ type Options struct {
 type Router[P any] struct {
 	host    Host[P]
 	isEager bool
-	shard   ownership
+	// writeClass is the argument of CLIENT CLASS, or empty while the leader must infer it.
+	writeClass string
+	shard      ownership
 
 	reads, scans, writes pipeline[P]
 	fallback             readFallback[P]
@@ -76,6 +78,9 @@ func (r *Router[P]) UseLinks(host LinkHost[P]) {
 
 // SubmitRequest queues request, and sends it if a connection takes it.
 func (r *Router[P]) SubmitRequest(request Request[P]) {
+	if request.Class == DeduplicatedWrite && r.writeClass == "" {
+		r.writeClass = paymentClass
+	}
 	if request.Class == Read && r.links.sendRead(request) || request.Class == DeduplicatedWrite && r.writeLinks.sendWrite(request) {
 		return
 	}

@@ -16,6 +16,9 @@ import (
 // ErrThrottled means that the write was not admitted yet. The caller may propose it again after the next Process.
 var ErrThrottled = errors.New("the write must wait for the commit of earlier writes")
 
+// ErrPaced is ErrThrottled for a bulk write that yields to payments. Writes of other classes may still be admitted.
+var ErrPaced = errors.New("the bulk write must wait for its share of the shard's capacity")
+
 const (
 	// minWindowSize must commit within request_timeout on all shards of one disk at once.
 	minWindowSize = 64 << 10

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 // outcomeCounts is a WriteWaiter that accepts errors.
@@ -20,7 +21,7 @@ func (c outcomeCounts) CompleteWrite(_ *kv.Result, err error) { c[err]++ }
 func proposeUntilError(leader *testNode, precedingSize int, waiter WriteWaiter) (admittedSize int, err error) {
 	command := kv.AppendCommand(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("key")}, Values: [][]byte{make([]byte, 1<<10)}})
 	for ; ; admittedSize += len(command) {
-		if err := leader.ProposePipelinedCommand(command, precedingSize, waiter); err != nil {
+		if err := leader.ProposeWrite(&writepolicy.Write{Command: command, PrecedingSize: precedingSize}, waiter); err != nil {
 			return admittedSize, err
 		}
 	}

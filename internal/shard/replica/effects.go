@@ -4,6 +4,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -57,8 +58,8 @@ func (r *Replica) hasAbandonedWrites() bool {
 	return r.writes.lastExpired.Term == r.core.GetTerm() && r.writes.lastExpired.Index > applied
 }
 
-// ProposeEffects is ProposePipelinedCommand for a command that was computed from copies. It can also return kv.ErrStaleCopies.
-func (r *Replica) ProposeEffects(command []byte, copies *kv.KeyCopies, precedingSize int, waiter WriteWaiter) error {
+// ProposeEffects is ProposeWrite for a command that was computed from copies. It can also return kv.ErrStaleCopies.
+func (r *Replica) ProposeEffects(write *writepolicy.Write, copies *kv.KeyCopies, waiter WriteWaiter) error {
 	if !r.core.IsAcceptingWrites() || !r.isStateIntact() {
 		return ErrNotLeader
 	}
@@ -70,7 +71,7 @@ func (r *Replica) ProposeEffects(command []byte, copies *kv.KeyCopies, preceding
 	if r.closeOverdueBatch(now); !defect.EffectsIgnoreExpiry {
 		r.core.SetEntryTimeLimit(min(lastTime, r.core.GetEntryTimeLimit())) // closeBatch removes it.
 	}
-	return r.admitCommand(command, precedingSize, waiter)
+	return r.admitCommand(write, waiter)
 }
 
 // closeOverdueBatch ends a limit on the time of entries once it has passed. Otherwise the TTL of a

@@ -8,12 +8,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// UserWriteWaiter is a WriteWaiter whose command the feed attributes to a user.
-type UserWriteWaiter interface {
-	WriteWaiter
-	GetUser() string
-}
-
 // canAnnotate reports whether every member that applies the next entry keeps the feed. That entry commits only with the
 // one that raised the feature version. A restored state can have an active feed before the version is raised again.
 func (r *Replica) canAnnotate() bool {
@@ -28,12 +22,8 @@ func (r *Replica) isAwaitingFeed() bool {
 		time.Duration(r.core.GetLogTime(r.options.Clock.Now())) < r.getMaxLatency()
 }
 
-// annotateCommand precedes the command of waiter in the open batch.
-func (q *writeQueue) annotateCommand(waiter WriteWaiter) {
-	user := ""
-	if attributed, hasUser := waiter.(UserWriteWaiter); hasUser {
-		user = attributed.GetUser()
-	}
+// annotateCommand precedes a command of user in the open batch.
+func (q *writeQueue) annotateCommand(user string) {
 	if q.isAnnotated && user != q.openUser {
 		q.open, q.openUser = kv.AppendUser(q.open, user), user
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
@@ -107,7 +108,7 @@ func (r *Replica) proposeExpiries(now clock.Reading) (expiryCount int, hasMore b
 		}
 		command := kv.Command{Op: kv.OpExpireHold, Keys: [][]byte{key}, TargetID: holdID, Retention: retention}
 		expirer.encoded = kv.AppendCommand(expirer.encoded[:0], &command)
-		if err = r.ProposePipelinedCommand(expirer.encoded, expirer.inFlightSize, expirer); err == nil {
+		if err = r.ProposeWrite(&writepolicy.Write{Command: expirer.encoded, PrecedingSize: expirer.inFlightSize}, expirer); err == nil {
 			expirer.inFlightSizes.Push(len(expirer.encoded))
 			expirer.inFlightSize += len(expirer.encoded)
 			expiryCount++

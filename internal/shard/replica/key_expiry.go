@@ -95,7 +95,7 @@ func (r *Replica) proposeKeyExpiries() (keyCount int) {
 		expirer.inFlightCount++
 		r.openBatch()
 		encoded := kv.AppendCommand(nil, &command)
-		r.addCommand(encoded, max(cost-len(encoded), 0), expirer)
+		r.addCommand(encoded, "", max(cost-len(encoded), 0), expirer)
 	}
 	return len(command.Keys)
 }

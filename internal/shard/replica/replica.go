@@ -268,6 +268,7 @@ func (r *Replica) Process() time.Duration {
 	r.proposeFeedStart(now)
 	r.proposeTimestamp(now)
 	deadline := min(r.endReleaseThrottle(now.Raw), r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
+	deadline = min(deadline, r.writes.pacer.AdvanceTime(now.Raw))
 	r.policy.ApplyRules(now)
 	r.updatePermit()
 	deadline = min(deadline, r.core.AdvanceTimers(now))

@@ -79,12 +79,16 @@ func (r *Replica) matchSequencedEntry(entry *raft.Entry) bool {
 	}
 	r.sequencing.index, r.writes.lastTime = entry.Index, r.now
 	r.writes.completedCount++
+	if r.core.IsLeader() {
+		r.writes.pacer.RecordLatency(r.now, time.Duration(r.core.GetLogTime(r.options.Clock.Now())-entry.Time))
+	}
 	return true
 }
 
 // completeSequencedWrite withholds a result as completeOldestWrite does.
 func (r *Replica) completeSequencedWrite() {
 	s := &r.sequencing
+	r.writes.pacer.CountPayments(1)
 	outcome := grant.Result{Index: s.index}
 	switch {
 	case !r.isStateIntact() || !r.isStateConfirmed():

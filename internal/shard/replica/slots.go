@@ -137,7 +137,7 @@ func (r *Replica) proposeHandover(command []byte, waiter WriteWaiter) error {
 	now := r.options.Clock.Now()
 	r.closeOverdueBatch(now)
 	r.openBatch()
-	if r.addCommand(command, 0, waiter); r.writes.openCount > 0 {
+	if r.addCommand(command, "", 0, waiter); r.writes.openCount > 0 {
 		r.closeBatch(r.options.Clock.Now())
 	}
 	r.markRelease()

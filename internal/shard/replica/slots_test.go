@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 const testMaxDataSize = 1 << 30
@@ -66,7 +67,8 @@ func (n *testNode) proposeRefusedRelease(id kv.MoveID) {
 }
 
 func (n *testNode) proposeWriteAfter(precedingSize int) error {
-	return n.ProposePipelinedCommand(kv.AppendCommand(nil, &kv.Command{Op: kv.OpDel, Keys: [][]byte{[]byte("a")}}), precedingSize, n)
+	command := kv.AppendCommand(nil, &kv.Command{Op: kv.OpDel, Keys: [][]byte{[]byte("a")}})
+	return n.ProposeWrite(&writepolicy.Write{Command: command, PrecedingSize: precedingSize}, n)
 }
 
 func TestRefusedReleaseThrottlesBulkSendersForALimitedTime(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
@@ -40,6 +41,7 @@ type writeQueue struct {
 	waiters   fifo.Queue[WriteWaiter]
 	batches   fifo.Queue[batch]
 	admission admissionControl
+	pacer     writepolicy.Pacer
 	copies    kv.CopyEstimator
 	effects   effectsProposer
 	// completedCount batches have been removed. lastExpired is the last that timed out in the log.
@@ -54,6 +56,8 @@ type writeQueue struct {
 	openCount int
 	openTerm  raft.Term
 	openTime  clock.Instant
+	// openPaymentCount of the open batch's commands are payments.
+	openPaymentCount int
 	// isAnnotated is true if the open batch describes its commands for the feed. openUser has sent the last of them.
 	isAnnotated bool
 	openUser    string
@@ -76,37 +80,48 @@ type batch struct {
 	count                  int
 	size, copyWeight       int
 	proposalTime, deadline clock.Instant
+	paymentCount           int
 }
 
-// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader, ErrFeatureVersion, ErrThrottled or
-// ErrOverloaded, or later calls waiter, in the order of the proposals.
+// ProposeCommand is ProposeWrite for an ordinary command without a sender.
 func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
-	return r.ProposePipelinedCommand(command, 0, waiter)
+	return r.ProposeWrite(&writepolicy.Write{Command: command}, waiter)
 }
 
-// ProposePipelinedCommand is ProposeCommand for a sender whose commands of precedingSize bytes await their outcome.
-func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, waiter WriteWaiter) error {
+// ProposeWrite copies write, which writepolicy.CheckWrite has accepted. It returns ErrNotLeader, ErrFeatureVersion, ErrThrottled,
+// ErrPaced or ErrOverloaded, or later calls waiter, in the order of the proposals.
+func (r *Replica) ProposeWrite(write *writepolicy.Write, waiter WriteWaiter) error {
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
 	}
 	if r.core.GetEntryTimeLimit() != raft.NoEntryTimeLimit {
 		r.closeOverdueBatch(r.options.Clock.Now())
 	}
-	return r.admitCommand(command, precedingSize, waiter)
+	return r.admitCommand(write, waiter)
 }
 
-func (r *Replica) admitCommand(command []byte, precedingSize int, waiter WriteWaiter) error {
-	queue := &r.writes
+func (r *Replica) admitCommand(write *writepolicy.Write, waiter WriteWaiter) error {
+	queue, command := &r.writes, write.Command
 	if err := r.checkCommandVersion(command); err != nil {
 		return err
 	}
+	if write.Class == writepolicy.Bulk && !queue.pacer.IsOpen() {
+		return ErrPaced
+	}
 	r.openBatch()
 	copyWeight := kv.ComputeCopyCost(r.EstimateCopySize(command))
-	if err := r.admitWrite(max(r.now, queue.openTime), len(command)+copyWeight, precedingSize); err != nil {
+	now := max(r.now, queue.openTime)
+	if err := r.admitWrite(now, len(command)+copyWeight, write.PrecedingSize); err != nil {
 		return err
 	}
+	if write.Class == writepolicy.Bulk {
+		queue.pacer.RecordBulkWrite(now, len(command)+copyWeight)
+	}
+	if write.Class == writepolicy.Payment {
+		queue.openPaymentCount++
+	}
 	r.keyExpirer.addCredit(len(command))
-	r.addCommand(command, copyWeight, waiter)
+	r.addCommand(command, write.User, copyWeight, waiter)
 	return nil
 }
 
@@ -119,10 +134,10 @@ func (r *Replica) openBatch() {
 }
 
 // addCommand adds an admitted command to the open batch.
-func (r *Replica) addCommand(command []byte, copyWeight int, waiter WriteWaiter) {
+func (r *Replica) addCommand(command []byte, user string, copyWeight int, waiter WriteWaiter) {
 	queue := &r.writes
 	r.extendTimeoutForSize(queue.openTime, len(command))
-	queue.annotateCommand(waiter)
+	queue.annotateCommand(user)
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
 	queue.openCopyWeight += copyWeight
@@ -200,6 +215,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 		closed.deadline = min(closed.deadline, now.Raw)
 	}
 	closed.copyWeight, queue.openCopyWeight = queue.openCopyWeight, 0
+	closed.paymentCount, queue.openPaymentCount = queue.openPaymentCount, 0
 	queue.copyWeight += closed.copyWeight
 	queue.batches.Push(closed)
 	queue.isConcurrent, queue.lastSize = queue.openCount > 1, closed.size+closed.copyWeight
@@ -226,6 +242,10 @@ func (r *Replica) popCommittedBatch() {
 	latency := r.now.Sub(committed.proposalTime)
 	r.updateAverage(&r.writes.commitLatency, latency)
 	r.recordCommit(committed.size+committed.copyWeight, latency)
+	if committed.paymentCount > 0 {
+		r.writes.pacer.RecordLatency(r.now, latency)
+		r.writes.pacer.CountPayments(committed.paymentCount)
+	}
 }
 
 // failBatch completes the oldest batch with err.

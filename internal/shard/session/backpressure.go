@@ -10,6 +10,8 @@ import (
 const (
 	// throttleMarkerInterval is the least time between two THROTTLED markers of a session.
 	throttleMarkerInterval = 20 * time.Millisecond
+	// pacedMarkerInterval is the time between the markers of a paced write. They show that the shard has not stalled.
+	pacedMarkerInterval = 100 * time.Millisecond
 	// meanWeightDivisor gives the weight of one sample in Group.meanThrottledSize.
 	meanWeightDivisor = 32
 )
@@ -28,6 +30,12 @@ func (s *Session) ReportThrottling() { s.backpressure.isEnabled = true }
 // signalThrottling asks the client for fewer writes, unless it has far fewer in flight than the other throttled sessions.
 func (s *Session) signalThrottling() {
 	g, state := s.group, &s.backpressure
+	if s.throttleCause == causePace {
+		if now := g.Host.Now(); state.isEnabled && now >= state.nextTime {
+			*s.output, state.nextTime = unordered.AppendThrottled(*s.output), now.Add(pacedMarkerInterval)
+		}
+		return
+	}
 	if state.lastSequence == s.nextWrite.sequence {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
@@ -26,7 +27,7 @@ type Replica interface {
 	WaitForRead(waiter replica.ReadWaiter) error
 	WaitForQuorumRead(waiter replica.ReadWaiter) error
 	WaitForLeaderlessRead(waiter replica.LeaderlessReadWaiter) error
-	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
+	ProposeWrite(write *writepolicy.Write, waiter replica.WriteWaiter) error
 	GetTimeSinceProgress() time.Duration
 }
 
@@ -40,8 +41,7 @@ type Host interface {
 	GuessLeader() string
 	// FindSlotOwner returns the address of the leader of another shard, if that is known to own the slot.
 	FindSlotOwner(number int) string
-	// CheckMemory returns the cause of an OOM reply to the encoded kv.Command, or nil.
-	CheckMemory(command []byte) error
+	GetConditions() writepolicy.Conditions
 }
 
 // Options configures a Group.
@@ -93,7 +93,9 @@ type Group struct {
 	// lateRefreshCount is the number of open sessions with Library.RefreshesMapLate.
 	lateRefreshCount int
 	// throttled sessions wait for the replica to admit their next write.
-	throttled fifo.Queue[*Session]
+	throttled [throttleCauseCount]fifo.Queue[*Session]
+	// write is the one that a session is proposing.
+	write writepolicy.Write
 	// meanThrottledSize is a moving average of the queue size with which they were throttled.
 	meanThrottledSize int
 	programs          programSchedule

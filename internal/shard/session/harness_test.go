@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -62,6 +63,7 @@ type harness struct {
 	// admissionErr is the result of a proposal while maxProposalCount are in flight.
 	admissionErr     error
 	maxProposalCount int
+	isPaced          bool
 	progressTime     clock.Instant
 }
 
@@ -102,11 +104,14 @@ func (h *harness) WaitForRead(waiter replica.ReadWaiter) error {
 	return nil
 }
 
-func (h *harness) ProposePipelinedCommand(command []byte, _ int, waiter replica.WriteWaiter) error {
+func (h *harness) ProposeWrite(write *writepolicy.Write, waiter replica.WriteWaiter) error {
+	if h.isPaced && write.Class == writepolicy.Bulk {
+		return replica.ErrPaced
+	}
 	if h.admissionErr != nil && len(h.proposals) >= h.maxProposalCount {
 		return h.admissionErr
 	}
-	h.proposals = append(h.proposals, proposal{slices.Clone(command), waiter})
+	h.proposals = append(h.proposals, proposal{slices.Clone(write.Command), waiter})
 	return nil
 }
 
@@ -115,7 +120,8 @@ func (h *harness) GetTimeSinceProgress() time.Duration { return h.now.Sub(h.prog
 func (h *harness) Now() clock.Instant     { return h.now }
 func (*harness) FindSlotOwner(int) string { return "" }
 func (*harness) GuessLeader() string      { return "peer:1" }
-func (*harness) CheckMemory([]byte) error { return nil }
+
+func (h *harness) GetConditions() writepolicy.Conditions { return writepolicy.Conditions{Now: h.now} }
 
 func (*harness) FindOtherLeader(route replica.Route) string {
 	if route.Leader == raft.None || route.Leader == selfID {

@@ -2,31 +2,25 @@ package session
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
-func (g *Group) checkMemory(command []byte) error {
-	if err := g.Host.CheckMemory(command); err != nil {
-		return fmt.Errorf("%w %w", errOutOfMemory, err)
-	}
-	return nil
-}
-
-// checkWriteMemory lets a full shard execute a transaction if it would execute each step. A refusal says that a request ID has
+// checkWrite is writepolicy.CheckWrite, but lets a full shard execute a transaction if it would execute each step. A refusal says that a request ID has
 // had no effect, so it waits for the unapplied writes of that key, which may include an earlier attempt.
-func (s *Session) checkWriteMemory(r *Request) error {
+func (s *Session) checkWrite(r *Request, write *writepolicy.Write) error {
 	g := s.group
-	refusal := g.checkMemory(r.data)
-	if refusal == nil {
-		return nil
+	conditions := g.Host.GetConditions()
+	refusal := writepolicy.CheckWrite(write, conditions)
+	if refusal == nil || errors.Is(refusal, writepolicy.ErrDeadline) {
+		return refusal
 	}
 	var command kv.Command
 	if kv.DecodeCommand(r.data, &command) != nil {
 		return refusal
 	}
-	if r.transaction != nil && r.transaction.checkStepMemory(g, command.Transaction.Steps) == nil {
+	if r.transaction != nil && r.transaction.checkStepMemory(conditions, command.Transaction.Steps) == nil {
 		return nil
 	}
 	var owners kv.KeyCopies
@@ -49,12 +43,10 @@ func (s *Session) checkWriteMemory(r *Request) error {
 }
 
 // checkStepMemory takes the encoded writes of t.
-func (t *Transaction) checkStepMemory(g *Group, writes [][]byte) (err error) {
+func (t *Transaction) checkStepMemory(conditions writepolicy.Conditions, writes [][]byte) (err error) {
 	for _, step := range t.steps {
 		if step.isWrite() && err == nil {
-			if !step.command.IsAllowedAtMemoryLimit {
-				err = g.checkMemory(writes[0])
-			}
+			err = writepolicy.CheckWrite(&writepolicy.Write{Command: writes[0], AddsNoData: step.command.IsAllowedAtMemoryLimit}, conditions)
 			writes = writes[1:]
 		}
 	}

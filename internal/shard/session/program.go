@@ -8,12 +8,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 // EffectsProposer is the part of a Replica that only programs use.
 type EffectsProposer interface {
 	CopyKeys(copies *kv.KeyCopies) error
-	ProposeEffects(command []byte, copies *kv.KeyCopies, precedingSize int, waiter replica.WriteWaiter) error
+	ProposeEffects(write *writepolicy.Write, copies *kv.KeyCopies, waiter replica.WriteWaiter) error
 	CountCompletedBatches() uint64
 	ObserveReservations(getAge func(keySlot int) time.Duration)
 }
@@ -124,7 +125,7 @@ func (s *Session) runProgram() error {
 	case run.result.IsRefused:
 		return errProgramRefused
 	case run.addsData:
-		return g.checkMemory(run.effects)
+		return writepolicy.CheckWrite(&writepolicy.Write{Command: run.effects}, g.Host.GetConditions())
 	}
 	return nil
 }
@@ -235,8 +236,9 @@ func (r *programRun) refuseProgram(err error) {
 }
 
 // proposeEffects makes the program of r run again if its keys have changed.
-func (s *Session) proposeEffects(r *Request) error {
-	err := s.group.Replica.ProposeEffects(r.program.effects, &r.program.copies, s.proposedSize, r)
+func (s *Session) proposeEffects(r *Request, write *writepolicy.Write) error {
+	write.Command = r.program.effects
+	err := s.group.Replica.ProposeEffects(write, &r.program.copies, r)
 	defer s.countProgramMemory(r)
 	if err == nil {
 		r.program.dropCopies()

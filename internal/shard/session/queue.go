@@ -36,6 +36,9 @@ type Request struct {
 	sequence        uint64
 	arrivalTime     clock.Instant
 	user            string
+	// deadline is that of the session when a write arrived. hasRequestID includes the steps of a transaction.
+	deadline     clock.Instant
+	hasRequestID bool
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
 	data []byte
 	// Arguments excludes the command name.
@@ -69,9 +72,6 @@ const (
 )
 
 func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendResult != nil }
-
-// GetUser implements replica.UserWriteWaiter.
-func (r *Request) GetUser() string { return r.user }
 
 func (r *Request) getSize() int {
 	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize + r.retainedSize

@@ -66,6 +66,8 @@ type Session struct {
 	queue      requestQueue
 	// user has sent the requests that are queued from now on.
 	user     string
+	deadline clock.Instant
+	class    classEvidence
 	isClosed bool
 	// isTruncated implies isClosed.
 	isTruncated bool
@@ -103,6 +105,7 @@ type Session struct {
 	hasIndependentReads bool
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
+	throttleCause                  throttleCause
 	backpressure                   backpressure
 	// isBlocked is true while programSchedule.blocked holds the session.
 	isBlocked bool
@@ -128,6 +131,7 @@ func (s *Session) Init(group *Group, connection Connection, output *[]byte) {
 	*s = Session{
 		group: group, connection: connection, output: output,
 		lastHoldTime: beginning, timeoutStartTime: beginning, guessTime: beginning, backlogTime: beginning,
+		class: classEvidence{paymentTime: beginning, bulkTime: beginning},
 	}
 	s.ResetLeaseReads()
 }
@@ -182,7 +186,10 @@ func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int
 	if r.data = kv.AppendCommand(r.data, write); len(r.data) > kv.MaxCommandSize {
 		return fmt.Errorf("%w: write has %d bytes, the maximum command size is %d", resp.ErrLimit, len(r.data), kv.MaxCommandSize)
 	}
-	r.copiesValue, r.returnsPrevious = write.CopiesValue(), write.ReturnsPrevious
+	r.copiesValue, r.returnsPrevious, r.deadline = write.CopiesValue(), write.ReturnsPrevious, s.deadline
+	if len(write.RequestID) > 0 {
+		s.markPayment(r)
+	}
 	s.hasPipelinedWrites = s.hasPipelinedWrites || !s.IsEmpty()
 	if s.nextWrite == nil {
 		s.nextWrite = r
@@ -193,6 +200,9 @@ func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int
 
 // SetUser sets the user to whom the feed attributes the writes that are queued from now on.
 func (s *Session) SetUser(user string) { s.user = user }
+
+// SetDeadline sets writepolicy.Write.Deadline for the writes that are queued from now on.
+func (s *Session) SetDeadline(deadline clock.Instant) { s.deadline = deadline }
 
 // AddReply answers a request that needs no replica, after the requests before it.
 func (s *Session) AddReply(reply []byte) {

@@ -6,12 +6,21 @@ package session
 // TurnSize is the size of proposed writes from which the turn of a throttled connection ends.
 const TurnSize = 4 << 10
 
-func (s *Session) throttleWrites() {
+// throttleCause selects a rotation, so that paced sessions do not block the others.
+type throttleCause uint8
+
+const (
+	causeWindow throttleCause = iota
+	causePace
+	throttleCauseCount
+)
+
+func (s *Session) throttleWrites(cause throttleCause) {
+	s.isThrottled, s.throttleCause = true, cause
 	s.signalThrottling()
-	s.isThrottled = true
 	if !s.isInThrottleQueue {
 		s.isInThrottleQueue = true
-		s.group.throttled.Push(s)
+		s.group.throttled[cause].Push(s)
 	}
 }
 
@@ -27,13 +36,20 @@ func (s *Session) holdThrottledWrite() bool {
 }
 
 // CountThrottled returns the number of sessions that wait for AdmitThrottledWrites.
-func (g *Group) CountThrottled() int { return g.throttled.GetLength() + len(g.programs.reservations) }
+func (g *Group) CountThrottled() int {
+	return g.throttled[causeWindow].GetLength() + g.throttled[causePace].GetLength() + len(g.programs.reservations)
+}
 
 // AdmitThrottledWrites must follow the replica's Process, before any RunQueue can use the window that it opened.
 func (g *Group) AdmitThrottledWrites() {
 	g.resumeBlockedWrites()
-	for g.throttled.GetLength() > 0 {
-		s := *g.throttled.Peek()
+	g.admitInRotation(causeWindow)
+	g.admitInRotation(causePace)
+}
+
+func (g *Group) admitInRotation(cause throttleCause) {
+	for queue := &g.throttled[cause]; queue.GetLength() > 0; {
+		s := *queue.Peek()
 		previousSize := s.proposedSize
 		if s.isThrottled = false; s.nextWrite != nil && s.nextWrite == s.queue.head {
 			s.runHead()
@@ -41,13 +57,13 @@ func (g *Group) AdmitThrottledWrites() {
 		s.proposePipelinedWrites(previousSize + TurnSize)
 		if s.proposedSize > previousSize {
 			s.RestartTimeout()
-		} else if s.isThrottled {
+		} else if s.isThrottled && s.throttleCause == cause {
 			return
 		}
-		g.throttled.Pop()
+		queue.Pop()
 		s.isInThrottleQueue = false
 		if s.isThrottled || s.nextWrite != nil && s.proposedSize >= previousSize+TurnSize {
-			s.throttleWrites()
+			s.throttleWrites(s.throttleCause)
 		}
 		s.connection.ScheduleAdvance()
 	}

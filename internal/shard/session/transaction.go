@@ -23,8 +23,9 @@ type Transaction struct {
 	writtenSizes                  map[string]int
 	rereadSize, readArgumentCount int
 	// command describes the transaction as one request.
-	command Command
-	version resp.Version
+	command      Command
+	version      resp.Version
+	hasRequestID bool
 	// reply holds the replies to the first answeredCount steps, which have had the given cost without their bytes.
 	reply               []byte
 	answeredCount, cost int
@@ -56,6 +57,7 @@ func (t *Transaction) AddRead(command *Command, arguments [][]byte) {
 func (t *Transaction) AddWrite(command *Command, write *kv.Command) {
 	t.steps = append(t.steps, transactionStep{command: command})
 	t.logged.Steps = append(t.logged.Steps, kv.AppendCommand(nil, write))
+	t.hasRequestID = t.hasRequestID || len(write.RequestID) > 0
 	const minTrackedSize = 64
 	for index, value := range write.Values {
 		if len(value) >= minTrackedSize && index < len(write.Keys) {
@@ -88,6 +90,9 @@ func (s *Session) QueueTransaction(t *Transaction, version resp.Version, keySlot
 	}
 	r := s.queue.tail
 	r.transaction, r.copiesValue, r.returnsPrevious, t.logged = t, true, true, kv.Transaction{}
+	if t.hasRequestID {
+		s.markPayment(r)
+	}
 	r.retainedSize = t.measureSize()
 	s.queue.size += r.retainedSize
 	return nil

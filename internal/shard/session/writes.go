@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 const (
@@ -18,7 +19,6 @@ const (
 )
 
 var (
-	errOutOfMemory  = errors.New("OOM")
 	errNoReplySpace = errors.New("the reply must wait for output space or a quota")
 
 	overtakenReadMessage = fmt.Sprintf("TRYAGAIN the read could not run before the next write on this connection: "+
@@ -51,10 +51,13 @@ func (s *Session) runHeadWrite() bool {
 		return false
 	case errors.Is(err, replica.ErrThrottled), errors.Is(err, errBlocked):
 		return s.holdThrottledWrite()
+	case errors.Is(err, replica.ErrPaced):
+		s.connection.SchedulePoll()
+		return false
 	case errors.Is(err, errProgramRefused):
 		s.answerHead(append(*s.output, s.queue.head.program.result.Reply...))
 		s.RestartTimeout()
-	case errors.Is(err, errOutOfMemory):
+	case errors.Is(err, writepolicy.ErrOutOfMemory):
 		// Clients do not resend after they have read OOM, so the writes behind this one, such as deletes, can proceed.
 		if s.library.ResendsLostPipelines {
 			s.recordRefusal("")
@@ -66,7 +69,7 @@ func (s *Session) runHeadWrite() bool {
 		s.failHead("EXECABORT " + err.Error())
 	case errors.Is(err, errCancelled):
 		s.refuseHead("TRYAGAIN the request was not executed: " + s.cancellation.cause.Error())
-	case errors.Is(err, errOvertaken), errors.Is(err, errProgramBacklog):
+	case errors.Is(err, errOvertaken), errors.Is(err, errProgramBacklog), errors.Is(err, writepolicy.ErrDeadline):
 		s.refuseHead("TRYAGAIN " + err.Error())
 	case errors.Is(err, errHeldTooLong):
 		s.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, g.RequestTimeout))
@@ -100,10 +103,13 @@ func (s *Session) proposeNextWrite() error {
 	if s.isBehindReservation() {
 		return s.blockNextWrite()
 	}
-	if !r.command.IsAllowedAtMemoryLimit {
-		if err := s.checkWriteMemory(r); err != nil {
-			return err
-		}
+	write := &g.write
+	*write = writepolicy.Write{
+		Command: r.data, Slot: r.slot, User: r.user, Class: s.classifyWrite(r), Deadline: r.deadline,
+		PrecedingSize: s.proposedSize, AddsNoData: r.command.IsAllowedAtMemoryLimit,
+	}
+	if err := s.checkWrite(r, write); err != nil {
+		return err
 	}
 	if s.isHeldTooLong(r) {
 		return errHeldTooLong
@@ -129,10 +135,13 @@ func (s *Session) proposeNextWrite() error {
 	if !hasSpace {
 		return errNoReplySpace
 	}
-	size, err := s.proposeRequest(r)
+	size, err := s.proposeRequest(r, write)
 	if err != nil {
 		if errors.Is(err, replica.ErrThrottled) {
-			s.throttleWrites()
+			s.throttleWrites(causeWindow)
+		} else if errors.Is(err, replica.ErrPaced) {
+			s.class.bulkTime = g.Host.Now()
+			s.throttleWrites(causePace)
 		}
 		return err
 	}
@@ -148,12 +157,12 @@ func (s *Session) proposeNextWrite() error {
 }
 
 // proposeRequest returns the size of the command.
-func (s *Session) proposeRequest(r *Request) (size int, err error) {
+func (s *Session) proposeRequest(r *Request, write *writepolicy.Write) (size int, err error) {
 	if r.program != nil {
 		size = len(r.program.effects)
-		return size, s.proposeEffects(r)
+		return size, s.proposeEffects(r, write)
 	}
-	return len(r.data), s.group.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r)
+	return len(r.data), s.group.Replica.ProposeWrite(write, r)
 }
 
 func (s *Session) endProposal(write *Request) {

@@ -1,0 +1,86 @@
+package writepolicy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	stepDuration = 100 * time.Microsecond
+	peakInterval = 2500 * time.Microsecond
+)
+
+// queueModel is a shard whose payments wait behind the bulk writes, for one resource of limited capacity.
+type queueModel struct {
+	pacer    Pacer
+	now      clock.Instant
+	capacity float64 // in bytes a second
+	freeTime clock.Instant
+}
+
+// runLoad offers bulk writes whenever the queue is below 100 ms, as the leader's window would admit them.
+func (m *queueModel) runLoad(duration, paymentInterval time.Duration, writeSize int) (bulkRate, lateFraction float64) {
+	var bulkSize, paymentCount, lateCount int
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += stepDuration {
+		m.now = m.now.Add(stepDuration)
+		m.freeTime = max(m.freeTime, m.now)
+		m.pacer.AdvanceTime(m.now)
+		for writeSize > 0 && m.pacer.IsOpen() && m.freeTime.Sub(m.now) < 100*time.Millisecond {
+			m.pacer.RecordBulkWrite(m.now, writeSize)
+			m.freeTime = m.freeTime.Add(time.Duration(float64(writeSize) / m.capacity * float64(time.Second)))
+			bulkSize += writeSize
+		}
+		if paymentInterval > 0 && elapsed%paymentInterval == 0 {
+			latency := time.Millisecond + m.freeTime.Sub(m.now)
+			m.pacer.RecordLatency(m.now, latency)
+			m.pacer.CountPayments(1)
+			if paymentCount++; latency > 10*time.Millisecond {
+				lateCount++
+			}
+		}
+	}
+	return float64(bulkSize) / duration.Seconds(), float64(lateCount) / float64(max(paymentCount, 1))
+}
+
+func TestBulkWritesFillTheCapacityThatPaymentsLeave(t *testing.T) {
+	for _, capacity := range []float64{4 << 20, 32 << 20} {
+		model := queueModel{capacity: capacity}
+		model.runLoad(5*time.Second, peakInterval, 0)
+		bulkRate, lateFraction := model.runLoad(time.Minute, peakInterval, 128)
+		require.Less(t, lateFraction, 0.01)
+		require.Greater(t, bulkRate, capacity/3)
+	}
+}
+
+func TestBulkWritesAreNotPacedWithoutPayments(t *testing.T) {
+	model := queueModel{capacity: 64 << 20}
+	for range 2 {
+		bulkRate, _ := model.runLoad(time.Second, 0, 1024)
+		require.GreaterOrEqual(t, bulkRate, model.capacity)
+		model.runLoad(10*time.Second, peakInterval, 1024)
+		model.runLoad(countPeriod, 0, 0)
+	}
+}
+
+func TestRarePaymentsCostBulkWritesLess(t *testing.T) {
+	rare, frequent := queueModel{capacity: 32 << 20}, queueModel{capacity: 32 << 20}
+	rareRate, _ := rare.runLoad(time.Minute, time.Second, 512<<10)
+	frequent.runLoad(5*time.Second, peakInterval, 0)
+	frequentRate, lateFraction := frequent.runLoad(time.Minute, peakInterval, 512<<10)
+	require.Greater(t, rareRate, rare.capacity/2)
+	require.Less(t, lateFraction, 0.01)
+	require.GreaterOrEqual(t, frequentRate, 0.99*(512<<10)/maxDelay.Seconds())
+}
+
+func TestBackwardClockStepEndsTheDelay(t *testing.T) {
+	model := queueModel{capacity: 32 << 20}
+	model.runLoad(5*time.Second, peakInterval, 0)
+	model.pacer.RecordBulkWrite(model.now, 1<<20)
+	require.Equal(t, model.now.Add(maxDelay), model.pacer.AdvanceTime(model.now))
+	model.pacer.AdvanceTime(model.now.Add(-time.Hour))
+	require.True(t, model.pacer.IsOpen())
+}
