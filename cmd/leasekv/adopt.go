@@ -41,6 +41,9 @@ Every machine must run leasekv machine of this release. Running adopt again resu
 			if err := followRunningPlans(ctx, command, store, func(plan *configuration.Plan) bool { return plan.Command == command.Name() }); err != nil {
 				return err
 			}
+			if err := store.EstablishUsers(ctx); err != nil {
+				return err
+			}
 			fmt.Fprintln(command.OutOrStdout(), describeGroup(store.GetClient().GetDocument()))
 			if err := reassignAdoptedSlots(ctx, command.OutOrStdout(), store); err != nil {
 				return err
@@ -76,7 +79,7 @@ func adoptNewCluster(ctx context.Context, command *cobra.Command, client *adminc
 	if errors.Is(err, reconciler.ErrUnsupervised) {
 		return nil, nil
 	} else if err != nil {
-		err = fmt.Errorf("the shards serve, but have no configuration group until leasekv adopt: %w", err)
+		return nil, fmt.Errorf("the shards run, but have no configuration group and no users until leasekv adopt: %w", err)
 	}
-	return store, err
+	return store, store.EstablishUsers(ctx)
 }

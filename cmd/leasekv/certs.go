@@ -53,7 +53,7 @@ creates the authority and the user "admin". With arguments, it handles only thos
 which need not be in the cluster yet. A certificate is valid for its machine's host, for the
 addresses to which that resolves now, and for the names of --san.
 
-Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load them within a second.`,
+Copy ca.pem and machine-NAME.pem to each machine. Running nodes load them within a second.`,
 		Example: "  leasekv certs --config cluster.toml\n  leasekv certs --config cluster.toml m6=10.0.0.6",
 		Args:    cobra.ArbitraryArgs,
 		PreRunE: rejectExplicitZeros,
@@ -61,7 +61,7 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 	command.Flags().BoolVar(&options.IsRenewal, "renew", false, "also replace the existing certificates, and without arguments those of gateways")
 	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultValidity, "lifetime of a new certificate")
 	command.Flags().StringSliceVar(&options.FurtherNames, "san", nil, "further host `NAMES` and IP addresses, such as a load balancer's; implies --renew, and later renewals keep them")
-	command.AddCommand(newCertsStatusCommand(), newGatewayCertificateCommand(), newAddAuthorityCommand(), newRemoveAuthoritiesCommand())
+	command.AddCommand(newCertsStatusCommand(), newGatewayCertificateCommand(), newOperatorCertificateCommand(), newAddAuthorityCommand(), newRemoveAuthoritiesCommand())
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, arguments []string) error {
 		if err := checkCertificateOptions(options, "san"); err != nil {
 			return err
@@ -82,6 +82,27 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 		paths, err := directory.IssueCertificates(options)
 		if printWrittenFiles(command, paths...); err == nil && len(paths) == 0 {
 			fmt.Fprintln(command.OutOrStdout(), "every certificate exists; --renew replaces them")
+		}
+		return err
+	})
+}
+
+func newOperatorCertificateCommand() *cobra.Command {
+	var options security.IssueOptions
+	command := &cobra.Command{
+		Use:   "operator",
+		Short: "Create a certificate for init, adopt, restore and recover on a host without authority.pem",
+		Long:  "Write operator.pem. Until it expires, its holder is an admin on the admin and monitor ports, even of a machine that admits no user.",
+		Args:  cobra.NoArgs, PreRunE: rejectExplicitZeros,
+	}
+	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultOperatorValidity, "lifetime of the certificate, which no command can revoke")
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
+		err := checkCertificateOptions(options, "")
+		if err == nil {
+			err = directory.IssueOperatorCertificate(cluster.ID, options.Validity)
+		}
+		if err == nil {
+			printWrittenFiles(command, directory.GetOperatorFile())
 		}
 		return err
 	})
@@ -160,7 +181,7 @@ func newCertsStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show which certificates and users the running nodes use",
 		Long: `Show which certificates and users the running nodes use. The exit status is 1 if a node does not
-respond, has an invalid file, or uses other content than the files on this host.`,
+respond, has an invalid file, or uses other certificates than those on this host.`,
 		Args: cobra.NoArgs,
 	}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
@@ -182,15 +203,10 @@ func discoverMachines(ctx context.Context, cluster *topology.Cluster) *topology.
 func querySecurityRows(ctx context.Context, client *adminclient.Client, directory security.Directory) (map[securityRow]int, error) {
 	var mutex sync.Mutex
 	nodeCounts := map[securityRow]int{}
-	sharedDigest, ownDigest := findEquivalentUsers(ctx, client, directory)
 	err := adminclient.ForEachNode(client.GetCluster().Nodes, func(node topology.Node) error {
 		status, err := client.GetSecurityStatus(ctx, node)
 		if err == nil {
-			compared := status
-			if compared.Users == sharedDigest {
-				compared.Users = ownDigest
-			}
-			row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, compared)}
+			row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}
 			mutex.Lock()
 			defer mutex.Unlock()
 			nodeCounts[row]++
@@ -198,20 +214,6 @@ func querySecurityRows(ctx context.Context, client *adminclient.Client, director
 		return err
 	})
 	return nodeCounts, err
-}
-
-// findEquivalentUsers returns empty digests unless the cluster's users differ from those of directory only in their revision, as after a restore.
-func findEquivalentUsers(ctx context.Context, client *adminclient.Client, directory security.Directory) (sharedDigest, ownDigest string) {
-	own, _ := directory.ReadUsers() // DescribeDifference reports an invalid file.
-	if own.GetRevision() == 0 {
-		return "", ""
-	}
-	if client, _ = client.DiscoverClient(ctx); client.GetDocument() != nil { // The caller reports the nodes that do not respond.
-		if shared := security.SelectUsers(nil, client.GetDocument().Users); own.HasEqualAccess(shared) {
-			return shared.ComputeDigest(), own.ComputeDigest()
-		}
-	}
-	return "", ""
 }
 
 func printSecurityTable(output io.Writer, nodeCounts map[securityRow]int) error {

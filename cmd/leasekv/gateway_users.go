@@ -7,15 +7,12 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/gateway"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // shareUsers makes the gateway follow the users of the cluster.
@@ -23,18 +20,8 @@ func (f *gatewayFlags) shareUsers(ctx context.Context, options *gateway.Options)
 	switch cache := configuration.GetInheritedCache(); {
 	case options.Security == nil:
 	case len(f.seeds) == 0 && cache != "":
-		hasDocument, renewalTime := cache.Exists(), time.Now()
-		if !hasDocument {
-			f.refuseInstalledUsers(ctx, cache, options.Security)
-		}
-		cache.EnforceMinimumUsersRevision(ctx, options.Security)
 		cache.ShareUsers(ctx, options.Security, options.Logger)
-		lease := adminclient.UsersLease{LoadClient: f.loadAdminClient, MachineName: f.machineName, Store: options.Security, Duration: adminclient.UsersConfirmationTimeout}
-		if hasDocument {
-			renewalTime = lease.AcquireFirstTerm(ctx)
-			options.Security.ReloadFiles(options.Logger)
-		}
-		go lease.RenewUntilDone(ctx, renewalTime)
+		go adminclient.UsersLease{LoadClient: f.loadAdminClient, MachineName: f.machineName, Store: options.Security, Duration: adminclient.UsersConfirmationTimeout}.RenewUntilDone(ctx)
 	default:
 		var table atomic.Pointer[routing.Table]
 		options.OnTable = table.Store
@@ -56,28 +43,6 @@ func (f *gatewayFlags) loadAdminClient() (*adminclient.Client, error) {
 		return nil, err
 	}
 	return adminclient.NewMachineClient(base, f.machineName).WithDocument(document)
-}
-
-// refuseInstalledUsers leaves the users of store unconfirmed until cache has a document, or the cluster is known to have none.
-// The users.toml of a machine that has lost its data directory can contain users that a command has removed since.
-func (f *gatewayFlags) refuseInstalledUsers(ctx context.Context, cache configuration.CacheFile, store *security.Store) {
-	confirmUsers := func() (isConfirmed bool) {
-		if cluster, err := f.loadCluster(); err == nil && adminclient.NewMachineClient(cluster, f.machineName).IsUnadopted(ctx) {
-			store.ConfirmUsers()
-			return true
-		}
-		return false
-	}
-	if store.ConfirmUsersUntil(time.Time{}); confirmUsers() {
-		return
-	}
-	go func() {
-		for clock.SleepUntilDone(ctx, configuration.UsersPollInterval) {
-			if cache.Exists() || confirmUsers() {
-				return
-			}
-		}
-	}()
 }
 
 // discoverAdminClient prefers a random shard of table, which may be nil, because the gateway serves without its seeds.

@@ -38,8 +38,8 @@ func newGroupNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options.Cluster, options.Document, options.HasDocumentCache = document.BuildGroup(cluster.RestoreListenHost(base, self.Machine)), document, true
-			options.DocumentCache = cache
+			options.Cluster, options.Document = document.BuildGroup(cluster.RestoreListenHost(base, self.Machine)), document
+			options.DocumentCache, options.IsDocumentConfirmed = cache, configuration.IsInheritedCacheConfirmed()
 			options.ID, options.DataDirectory, options.Logger = self.ID, cache.GetNodeDirectory(document, self.ID), newLogger(command)
 			return runNodeWithIdentity(command.Context(), options, identityDirectory, document.FormatGroupIdentityName(self.Machine))
 		},

@@ -154,6 +154,11 @@ binary or cluster file has changed since.`,
 				if cluster := operator.GetCluster(); isAll {
 					names = slices.DeleteFunc(cluster.GetMachineNames(), func(name string) bool { return len(cluster.GetMachineNodes(name)) == 0 })
 				}
+				if client, err := f.loadClient(); err == nil { // The operator reports any other cause.
+					if err := client.CheckUsersAreStored(ctx); err != nil {
+						return fmt.Errorf("%w; nothing was restarted", err)
+					}
+				}
 				return operator.PlanRestart(ctx, names)
 			})
 		},

@@ -35,7 +35,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			base, err := topology.LoadCluster(clusterFile)
 			cluster := base
 			if cache := configuration.GetInheritedCache(); err == nil {
-				options.HasDocumentCache, options.DocumentCache = cache != "", cache
+				options.DocumentCache, options.IsDocumentConfirmed = cache, configuration.IsInheritedCacheConfirmed()
 				cluster, options.Document, err = supervisor.LoadMachineCluster(base, cache, membersFile)
 			}
 			if err != nil {

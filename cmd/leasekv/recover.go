@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
@@ -22,11 +23,12 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var (
-		location clusterFlags
-		shards   []int
-		isForced bool
-		options  backup.RecoveryOptions
-		timeout  time.Duration
+		location  clusterFlags
+		shards    []int
+		isForced  bool
+		usersFile string
+		options   backup.RecoveryOptions
+		timeout   time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "recover",
@@ -49,10 +51,16 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			if err := client.GetCluster().CheckShards(shards...); err != nil {
 				return err
 			}
+			var users *security.Users
+			if usersFile != "" {
+				if users, err = security.ReadUsersFile(usersFile); err != nil {
+					return err
+				}
+			}
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
 			client.SaveIncarnation = location.newIncarnationSaver(command)
-			return recoverCommand{command.OutOrStdout(), configured, shards, options, isForced}.recoverCluster(ctx, client)
+			return recoverCommand{command.OutOrStdout(), configured, shards, options, isForced, users}.recoverCluster(ctx, client)
 		},
 	}
 	location.registerFlags(command.Flags())
@@ -60,6 +68,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 	command.Flags().BoolVar(&isForced, "force", false, "accept the possible loss and proceed")
 	command.Flags().BoolVar(&options.RemovesUnreachable, "remove-unreachable", false, "remove the members that do not respond; they must be permanently down")
 	command.Flags().BoolVar(&options.StartsEmpty, "start-empty", false, "start a shard without data if no responding member holds a log")
+	command.Flags().StringVar(&usersFile, "users", "", "give a new configuration group the users of this `FILE` instead of the newest copy")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "limit of the whole run")
 	return command
 }
@@ -71,6 +80,8 @@ type recoverCommand struct {
 	shards     []int
 	options    backup.RecoveryOptions
 	isForced   bool
+	// users is nil without --users.
+	users *security.Users
 }
 
 // recoverCluster handles the configuration group first. Only an empty start and the ownership of slots depend on it, because a log names its own members.
@@ -88,7 +99,7 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 	}
 	hasSlotTables := reshard.HasSlotTables(ctx, store.GetClient())
 	if len(r.shards) == 0 || r.options.StartsEmpty || hasSlotTables {
-		store, groupErr = recoverGroup(ctx, r.output, store, r.isForced, r.options.RemovesUnreachable)
+		store, groupErr = r.recoverGroup(ctx, store)
 	}
 	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied) || errors.Is(groupErr, reconciler.ErrUsersUnknown) ||
 		errors.Is(groupErr, errOutdatedAddresses)) {

@@ -13,20 +13,21 @@ import (
 )
 
 // recoverGroup replaces a configuration group that has no leader or a fork, and returns the store of the group that serves afterwards.
-func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.DocumentStore, isForced, removesUnreachable bool) (*adminclient.DocumentStore, error) {
-	recovery, err := reconciler.PlanGroupRecovery(ctx, store)
+func (r recoverCommand) recoverGroup(ctx context.Context, store *adminclient.DocumentStore) (*adminclient.DocumentStore, error) {
+	output := r.output
+	recovery, err := reconciler.PlanGroupRecovery(ctx, store, r.users)
 	if err != nil || !recovery.IsNeeded {
 		return store, err
 	}
 	printGroupRecovery(output, recovery)
-	if len(recovery.SilentMachines) > 0 && !removesUnreachable {
+	if len(recovery.SilentMachines) > 0 && !r.options.RemovesUnreachable {
 		return store, fmt.Errorf("configuration group: machines that do not respond (%s) may hold a newer revision: start them, or add --remove-unreachable if they are permanently down",
 			strings.Join(recovery.SilentMachines, ", "))
 	}
 	if err := checkServingAddresses(ctx, store.GetClient()); err != nil {
 		return store, err
 	}
-	if !isForced {
+	if !r.isForced {
 		return store, errors.New("recovery is needed for the configuration group; nothing was modified: add --force to proceed")
 	}
 	stopReports := reportGroupFailures(ctx, output, store.GetClient())
@@ -72,7 +73,7 @@ func printGroupRecovery(output io.Writer, recovery reconciler.GroupRecovery) {
 	revision := recovery.GetDocument().Revision
 	if !recovery.IsForked {
 		fmt.Fprintf(output, "The configuration group cannot elect a leader.\nA new group continues from revision %v, the newest that a responding machine holds.\n"+
-			"Its plans end, and any later change is undone, except for those in this host's users.toml.\n\n", revision)
+			"Its plans end, and any later change is undone, except for one of users that a command on this host has saved.\n\n", revision)
 		return
 	}
 	fmt.Fprintf(output, "The machines hold a configuration that is not in the log of the configuration group, because a volume was rolled back.\n"+

@@ -128,11 +128,11 @@ func (r *restoredConfiguration) restoreUsers(ctx context.Context, client *adminc
 	directory := adminapi.GetSecurityDirectory(client.GetCluster())
 	present, _ := directory.ReadUsers() // The operator may have no users file.
 	if store != nil {
-		present, _ = security.ParseUsers([]byte(store.GetClient().GetDocument().Users))
+		present = store.GetClient().GetDocument().ParseUsers()
 	}
-	restored := security.SelectUsers(nil, r.users)
+	restored := security.ParseStoredUsers(r.users)
 	switch {
-	case restored == nil:
+	case restored.GetRevision() == 0:
 		restored = present
 	case restored.GetRevision() < directory.FindOriginalRevision(present):
 		if !restored.HasEqualAccess(present) {
@@ -159,7 +159,7 @@ func (r *restoredConfiguration) restoreUsers(ctx context.Context, client *adminc
 		}
 		return security.ParseUsers([]byte(document.Users))
 	}
-	if restored == nil || !restored.IsShared() {
+	if restored.GetRevision() == 0 {
 		return nil, nil
 	}
 	return restored, nil

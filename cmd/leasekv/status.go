@@ -22,7 +22,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the health of every shard, and the machines at fault",
 		Long: `Show the leader and the health of every shard. Standard error gets a summary: the machines at
 fault, and the zones and machines that the cluster can lose right now.
-The exit status is 1 if a shard has no serving leader, or cannot commit writes.`,
+The exit status is 1 if a shard has no serving leader, cannot commit writes, or admits no user.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			client, err := location.loadClient()
@@ -45,7 +45,7 @@ The exit status is 1 if a shard has no serving leader, or cannot commit writes.`
 			default:
 				err = cmp.Or(printShardTable(output, status), printRollbackWarnings(output, status), printHealthSummary(command.ErrOrStderr(), status))
 			}
-			return cmp.Or(err, status.CheckAvailable())
+			return cmp.Or(err, status.CheckAvailable(), status.CheckUsersAdmitted())
 		},
 	}
 	location.registerFlags(command.Flags())

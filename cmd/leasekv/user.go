@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -20,11 +21,11 @@ func newUserCommand() *cobra.Command {
 		Short: "Manage the users of a cluster",
 		Long: `Change the users on all nodes and gateways. The roles are read-only, feed, read-write, gateway and admin.
 Secrets are generated, and written to NAME.secret in the security directory, beside users.toml.
-Before init or adopt, or with --offline, only that file changes: copy it to each machine.
+Before init or adopt, only that file changes, and those commands store it in the cluster.
 While the machines are stopped, even before init, all commands but add and list need --offline.
 remove, revoke-previous, set-role and set-rules exit with 1 if a machine has not confirmed the stored change.`,
 	}
-	command.PersistentFlags().Bool("offline", false, "change only this host's users.toml, as after the loss of every admin secret")
+	command.PersistentFlags().Bool("offline", false, "use authority.pem or operator.pem instead of a secret, and users.toml if no node responds")
 	type directory = security.Directory
 	withName := func(newEdit func(string) security.UserEdit) userEdit {
 		return func(_ directory, name string, _ security.Role) security.UserEdit { return newEdit(name) }
@@ -56,26 +57,24 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 				return err
 			}
 		}
-		client, err := findAdoptedCluster(command, cluster)
+		client, isUnconfirmed, err := findAdoptedCluster(command, cluster)
 		if err != nil {
 			return err
 		}
 		secretFile := directory.GetSecretFile(arguments[0])
 		var outdatedMachines, unreachableMachines []string
-		var isUnconfirmed bool
 		if client != nil {
 			outdatedMachines, err = editUsersAndFiles(command, client, edit(directory, arguments[0], role))
 			outdatedMachines, unreachableMachines = client.SelectAuthenticatingMachines(command.Context(), outdatedMachines)
-		} else {
-			isUnconfirmed, err = editUsersFile(command, cluster, edit(directory, arguments[0], role))
+		} else if err = directory.EditUsers(edit(directory, arguments[0], role)); err == nil {
+			printWrittenFiles(command, directory.GetUsersFile())
 		}
 		switch {
 		case err != nil:
 		case writesSecret: // Each other edit can withdraw access.
 			printWrittenFiles(command, secretFile)
 		case isUnconfirmed:
-			return fmt.Errorf("user %q keeps its previous access until the machines have this users.toml, which they ignore if the cluster stores users: "+
-				"copy it to them, and check with leasekv user list once a node responds", arguments[0])
+			return fmt.Errorf("user %q keeps its previous access if the cluster has a configuration group: repeat the command once the nodes respond", arguments[0])
 		case len(outdatedMachines) > 0:
 			return fmt.Errorf("the change is stored, but user %q may keep its previous access on the unconfirmed machines (%s): make sure that they are stopped, or reconnect them",
 				arguments[0], strings.Join(outdatedMachines, ", "))
@@ -90,28 +89,35 @@ func newUserEditCommand(usage, summary string, argumentCount int, writesSecret b
 	})
 }
 
-// findAdoptedCluster returns nil if only the users file counts. After init, the nodes must confirm that.
-// The cluster file may be a copy from before init, so they always must for a command that can withdraw access or replace a secret.
-func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adminclient.Client, error) {
-	if isOffline, _ := command.Flags().GetBool("offline"); isOffline {
-		return nil, nil
+// findAdoptedCluster returns nil if the command must use the users file. isUnconfirmed is then true if the cluster may have a document.
+// The cluster file may be a copy from before init, so a command that can withdraw access or replace a secret needs the nodes or --offline.
+func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (client *adminclient.Client, isUnconfirmed bool, err error) {
+	isOffline, _ := command.Flags().GetBool("offline")
+	var certificateErr error
+	if client = adminclient.NewClient(cluster); isOffline {
+		var withoutSecret *adminclient.Client
+		if withoutSecret, certificateErr = client.WithoutSecret(); certificateErr == nil {
+			client = withoutSecret
+		}
 	}
-	client, err := adminclient.NewClient(cluster).DiscoverInitializedClient(command.Context())
-	if err == nil && client.GetDocument() != nil {
-		return client, nil
-	}
-	needsConfirmation := cluster.Incarnation != 0 || command.Name() != "add" && command.Name() != "list"
-	if err == nil {
+	if client, err = client.DiscoverInitializedClient(command.Context()); err == nil && client.GetDocument() != nil {
+		return client, false, nil
+	} else if err == nil {
 		err = client.CheckUnadopted(command.Context())
 	}
-	own, _ := adminapi.GetSecurityDirectory(cluster).ReadUsers() // This host needs no users file.
-	if err != nil && (needsConfirmation || own.GetRevision() > 0) {
-		return nil, fmt.Errorf("%w\nnothing was changed, so each user keeps its previous access: repeat the command once the nodes respond; "+
-			"to use only this host's file, add --offline", err)
-	} else if err != nil {
-		command.PrintErrln("using only this host's users.toml, because the cluster file has no incarnation and too few nodes respond")
+	saved, _ := adminapi.GetSecurityDirectory(cluster).ReadUsers() // This host needs no users file.
+	switch isList := command.Name() == "list"; {
+	case err == nil:
+		return nil, false, nil
+	case isOffline && (isList || saved.GetRevision() == 0), cluster.Incarnation == 0 && saved.GetRevision() == 0 && (isList || command.Name() == "add"):
+		command.PrintErrln("using only this host's users.toml, because too few nodes respond")
+		return nil, cluster.Incarnation != 0, nil
 	}
-	return nil, nil
+	advice := "without a secret or before init, add --offline"
+	if isOffline {
+		advice = "the users are stored in the configuration group"
+	}
+	return nil, false, fmt.Errorf("%w\nnothing was changed, so each user keeps its previous access: repeat the command once the nodes respond; %s", errors.Join(err, certificateErr), advice)
 }
 
 // editUsersAndFiles replaces a secret file only once the cluster has stored its hash. It first does so for an interrupted command.
@@ -151,17 +157,16 @@ func editClusterUsers(ctx context.Context, command *cobra.Command, client *admin
 func newUserListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the users", Args: cobra.NoArgs}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		client, err := findAdoptedCluster(command, cluster)
+		client, _, err := findAdoptedCluster(command, cluster)
 		if err != nil {
 			return err
 		}
-		readUsers := directory.ReadUsers
-		if client != nil {
-			readUsers = func() (*security.Users, error) {
-				return client.FindUsersInEffect(command.Context())
-			}
+		var users *security.Users
+		if client == nil {
+			users, err = directory.ReadUsers()
+		} else if users = client.GetDocument().ParseUsers(); users == nil {
+			err = fmt.Errorf("listing the users needs the role %s, and a cluster in which leasekv adopt has stored some", security.RoleReadWrite)
 		}
-		users, err := readUsers()
 		if err != nil {
 			return err
 		}
@@ -169,13 +174,6 @@ func newUserListCommand() *cobra.Command {
 		for _, user := range users.ListUsers() {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", user.Name, user.Role, len(user.SecretHashes), formatRules(user.Rules))
 		}
-		if err := table.Flush(); err != nil || client == nil || users.IsShared() {
-			return err
-		}
-		if names := client.ListMachinesWithOtherUsers(command.Context(), users); len(names) > 0 {
-			return fmt.Errorf("these are the users of this host's file, and the machines (%s) enforce another users.toml: "+
-				"make the files equal, or run a user command with the current one, which stores it in the cluster", strings.Join(names, ", "))
-		}
-		return nil
+		return table.Flush()
 	})
 }

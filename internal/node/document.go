@@ -26,6 +26,8 @@ type documentHolder struct {
 	// mutex orders the updates of held.
 	mutex sync.Mutex
 	held  atomic.Pointer[heldDocument]
+	// usersMutex orders the calls of publishUsers. The event loop cannot take mutex, whose holder may wait for it.
+	usersMutex sync.Mutex
 }
 
 // heldDocument keeps the encoding, which takes a tenth of the memory. The zero value stands for no document.
@@ -35,25 +37,40 @@ type heldDocument struct {
 	revision       configuration.Revision
 	sharedSettings topology.Settings
 	users          string
+	usersHash      raft.HistoryID
 }
 
 func (n *node) openDocumentHolder() error {
 	n.documents = &documentHolder{node: n, startSettings: n.options.Cluster.ListSettings()}
 	n.documents.held.Store(&heldDocument{})
 	if document := n.options.Document; document != nil {
-		n.documents.holdDocument(document, configuration.EncodeDocument(document))
+		n.documents.held.Store(newHeldDocument(document, configuration.EncodeDocument(document)))
 	}
 	return nil
 }
 
 func (n *node) isGroupNode() bool { return configuration.IsGroupNode(n.self.ID) }
 
-func (h *documentHolder) holdDocument(document *configuration.Document, encoded []byte) {
-	h.held.Store(&heldDocument{encoded, document.Incarnation, document.Revision, document.ListSettings(true), document.Users})
+func newHeldDocument(document *configuration.Document, encoded []byte) *heldDocument {
+	return &heldDocument{encoded, document.Incarnation, document.Revision, document.ListSettings(true), document.Users, raft.ComputeHistoryID([]byte(document.Users))}
+}
+
+// holdDocument changes the users before it publishes the document, so that a confirmation of the document never applies to earlier users.
+func (h *documentHolder) holdDocument(held *heldDocument) {
+	h.usersMutex.Lock()
+	defer h.usersMutex.Unlock()
 	if h.node.security != nil {
-		h.node.security.SetSharedUsers(document.Users)
-		h.node.security.ConfirmUsers()
+		h.node.security.SetUsers(held.users)
 	}
+	h.held.Store(held)
+	h.node.loop.Post(h.node.network.usersConfirmer.processChanges)
+}
+
+// publishUsers follows a change of the result of getHeld that holdDocument has not made.
+func (h *documentHolder) publishUsers() {
+	h.usersMutex.Lock()
+	defer h.usersMutex.Unlock()
+	h.node.security.SetUsers(h.getHeld().users)
 }
 
 // getHeld omits a document of another incarnation than the node's data.
@@ -69,7 +86,7 @@ func (h *documentHolder) getHeld() *heldDocument {
 func (h *documentHolder) GetRevision() configuration.Revision { return h.getHeld().revision }
 
 func (h *documentHolder) getStatus(held *heldDocument) adminapi.ConfigurationStatus {
-	return adminapi.ConfigurationStatus{HasCache: h.node.options.HasDocumentCache, Revision: held.revision, NeedsRestart: h.startSettings.NeedsRestart(held.sharedSettings)}
+	return adminapi.ConfigurationStatus{HasCache: h.node.options.DocumentCache != "", Revision: held.revision, NeedsRestart: h.startSettings.NeedsRestart(held.sharedSettings)}
 }
 
 // decodeOwnDocument refuses the document of another cluster or incarnation.
@@ -111,7 +128,7 @@ func (h *documentHolder) OfferDocument(ctx context.Context, request adminapi.Doc
 	if kept := document.KeepWithdrawals(&configuration.Document{Incarnation: held.incarnation, Revision: held.revision, Users: held.users}); kept != document {
 		document, request.Document = kept, configuration.EncodeDocument(kept)
 	}
-	h.holdDocument(document, request.Document)
+	h.holdDocument(newHeldDocument(document, request.Document))
 	return nil
 }
 
@@ -130,8 +147,10 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 		if err != nil {
 			return response, err
 		}
-		response.CachedUsersRevision = new(cached.GetUsersRevision())
+		response.CachedUsersRevision = new(cached.ParseUsers().GetRevision())
 	}
+	// A confirmation follows its document, so it is read before that.
+	response.IsUnconfirmed = h.node.security != nil && !h.node.network.usersConfirmer.isCurrent.Load()
 	held, members := h.getHeld(), h.node.members
 	response.ConfigurationStatus, response.Incarnation = h.getStatus(held), members.origin.Load()
 	if query.HasDetails {

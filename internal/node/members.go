@@ -74,6 +74,7 @@ func (m *members) processChanges() time.Duration {
 	m.node.historyTracker.processChanges()
 	m.node.network.batchReporter.reportNewBatches()
 	m.publishOrigin()
+	m.node.network.usersConfirmer.processChanges()
 	m.storeConfirmedSettings()
 	sleep := m.gossip.Process()
 	if !m.fallbacks.IsSettled() {

@@ -28,6 +28,7 @@ type network struct {
 	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
 	batchReporter   *batchReporter
+	usersConfirmer  *usersConfirmer
 
 	// decoder and payload are reused for every Raft message.
 	decoder raft.MessageDecoder
@@ -43,6 +44,7 @@ func newNetwork(node *node) *network {
 	n.connectionOrigins = map[raft.NodeID]raft.HistoryID{}
 	n.resetTimes = map[raft.NodeID]time.Time{}
 	n.batchReporter = newBatchReporter(node)
+	n.usersConfirmer = &usersConfirmer{node: node, statements: map[raft.NodeID]usersStatement{}}
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:    cluster.GetInitialShardCount(),
 		DelaysPublish: node.options.PlacesByRole,
@@ -50,7 +52,14 @@ func newNetwork(node *node) *network {
 	})
 	receiveFrame := n.receiveFrame
 	if node.faults != nil {
-		receiveFrame = node.faults.FilterInbound(receiveFrame)
+		filterFrame := node.faults.FilterInbound(receiveFrame)
+		receiveFrame = func(peer raft.NodeID, channel transport.Channel, payload []byte) {
+			if channel == transport.ChannelUsers { // It is sent only once, because no network drops a frame and keeps its connection.
+				n.receiveFrame(peer, channel, payload)
+			} else {
+				filterFrame(peer, channel, payload)
+			}
+		}
 	}
 	n.transport = transport.New(transport.Options{
 		Loop:            node.loop,
@@ -89,6 +98,8 @@ func (n *network) handleConnected(id raft.NodeID) {
 	n.connectionTimes[id] = time.Now()
 	n.forgetPeerHistory(id)
 	n.announceOrigin(id)
+	n.usersConfirmer.forgetPeer(id)
+	n.usersConfirmer.sendStatement(id)
 	n.node.historyTracker.shardHistories.sendReport(id)
 	if peer, found := n.node.members.view.Load().FindNode(id); !found || peer.Shard == n.node.self.Shard {
 		n.node.replica.ReportConnected(id)
@@ -100,6 +111,7 @@ func (n *network) handleDisconnected(id raft.NodeID) {
 	n.node.slotTracker.gossip.HandleDisconnected(id)
 	n.node.members.gossip.HandleDisconnected(id)
 	n.node.members.fallbacks.RequestCheck()
+	n.usersConfirmer.forgetPeer(id)
 	delete(n.connectionTimes, id)
 	delete(n.connectionOrigins, id)
 	delete(n.peerMemberships, id)
@@ -136,6 +148,8 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 		}
 	case transport.ChannelSlots:
 		err = n.receiveGossip(peer, channel, payload, n.node.slotTracker.gossip.ReceiveMessage)
+	case transport.ChannelUsers:
+		err = n.usersConfirmer.receiveStatement(peer, payload)
 	case transport.ChannelBatches:
 		err = n.batchReporter.receiveReport(peer, payload)
 	case transport.ChannelHistories:

@@ -49,10 +49,10 @@ type Options struct {
 	DataDirectory string
 	// Document, unless nil, is the configuration document that Cluster includes. A node of the configuration group needs one.
 	Document *configuration.Document
-	// HasDocumentCache is true if the node's supervisor stores documents.
-	HasDocumentCache bool
-	// DocumentCache, unless empty, is that of the supervisor. The files beside it say whether the client port may admit users.
+	// DocumentCache is that of the supervisor, or empty without one.
 	DocumentCache configuration.CacheFile
+	// IsDocumentConfirmed is true if the supervisor has confirmed the users of Document. Otherwise the node admits none until its peers do.
+	IsDocumentConfirmed bool
 	// HistoryFile, unless empty, keeps the machineRecord across reboots. It must be outside DataDirectory.
 	HistoryFile string
 	// IdentityFile, unless empty, is that of the machine. The caller has called its AcquireUse.

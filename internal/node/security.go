@@ -16,13 +16,17 @@ func (n *node) openSecurity() (err error) {
 	if n.security, err = adminapi.OpenSecurityStore(cluster, n.self); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	if document, cache := n.options.Document, n.options.DocumentCache; document != nil {
-		cache.EnforceMinimumUsersRevision(ctx, n.security)
-		n.security.SetSharedUsers(document.Users)
-	} else {
-		cache.EnforceUnconfirmedMark(ctx, n.security)
+	if n.options.Document != nil {
+		n.security.SetUsers(n.options.Document.Users)
+	} else if n.options.DocumentCache == "" {
+		if err := n.security.FollowUsersFile(); err != nil {
+			return err
+		}
 	}
+	if n.options.DocumentCache == "" || n.options.IsDocumentConfirmed {
+		n.security.ConfirmUsers()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
 	n.security.ReloadFiles(n.logger)
 	n.closeFunctions = append(n.closeFunctions, func() error {
 		cancel()

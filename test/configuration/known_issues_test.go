@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
@@ -24,20 +22,6 @@ func TestKnownIssueRecoverWithAnOutdatedFileReadmitsARemovedUser(t *testing.T) {
 	c.waitForReply("OK", c.getGatewayAddress("m3"), "former", "SET", "card", "0")
 }
 
-func TestKnownIssueAdminPortOfAWipedMachineAdmitsARevokedSecret(t *testing.T) {
-	c, _ := startClusterWithUsers(t)
-	client := c.getClient()
-	c.copyFile("operator/security/admin.secret", "previous.secret")
-	c.requireSuccess("user", "rotate", "admin")
-	c.requireSuccess("user", "revoke-previous", "admin")
-	c.killMachines(firstMachines...)
-	c.removePath("", "m3")
-	c.startMachines("m3")
-	c.copyFile("previous.secret", "operator/security/admin.secret")
-	_, err := adminclient.NewClient(client.GetCluster()).GetStatus(t.Context(), client.GetCluster().GetMachineNodes("m3")[0])
-	require.NoError(t, err)
-}
-
 // The test writes the document that m3 would have after an undetected rollback and a later change of users.
 func TestKnownIssueLaterUsersOfAForkedGroupReadmitARemovedUserUntilRecover(t *testing.T) {
 	c, _ := startClusterWithUsers(t, "former")
@@ -49,35 +33,4 @@ func TestKnownIssueLaterUsersOfAForkedGroupReadmitARemovedUserUntilRecover(t *te
 	require.NoError(t, supervisor.Directory(c.getPath("m3")).GetDocumentCache().SaveDocument(&forked))
 	c.startMachines("m3", "m1")
 	c.waitForReply("PONG", address, "former", "PING")
-}
-
-// journal/bugs/lost-configuration-readmits-removed-user.md
-func TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser(t *testing.T) {
-	c, _ := startClusterWithUsers(t, "former")
-	address := c.getGatewayAddress("m1")
-	c.requireSuccess("user", "remove", "former")
-	c.waitForReply("WRONGPASS", address, "former", "PING")
-	c.removePath("configuration", firstMachines...)
-	c.startMachines(firstMachines...)
-	c.waitForReply("TRYAGAIN", address, "former", "SET", "card", "0")
-	c.resetMachines(firstMachines...)
-	c.startMachines(firstMachines...)
-	c.waitForReply("OK", address, "former", "SET", "card", "0")
-}
-
-// It shows two rows: the admin ports admit a revoked secret, and status succeeds while the gateways admit nobody.
-func TestKnownIssueStatusSucceedsWithARevokedSecretAfterTheLossOfTheConfiguration(t *testing.T) {
-	c, _ := startClusterWithUsers(t, "payments")
-	address := c.getGatewayAddress("m1")
-	c.copyFile("operator/security/admin.secret", "previous.secret")
-	c.requireSuccess("user", "rotate", "admin")
-	c.requireSuccess("user", "revoke-previous", "admin")
-	c.removePath("configuration", firstMachines...)
-	c.startMachines(firstMachines...)
-	c.copyFile("previous.secret", "operator/security/admin.secret")
-	testcluster.WaitUntil(t, func() error {
-		_, err := testcluster.RunCommand(t, c.addFile([]string{"status"})...)
-		return err
-	})
-	c.waitForReply("cannot fetch the current users", address, "payments", "GET", "card")
 }

@@ -1,69 +1,105 @@
 package configuration
 
 import (
-	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-func TestMachinesThatHaveAllLostTheConfigurationRefuseAnOutdatedUsersFile(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		applyRemedy         func(c *cluster)
-		expectedFormerReply string
-	}{
-		"adopt":        {func(c *cluster) { c.requireSuccess("adopt") }, "WRONGPASS"},
-		"current file": {func(c *cluster) { c.copyFile("operator/security/users.toml", "first/security/users.toml") }, "WRONGPASS"},
-		"offline edit": {func(c *cluster) {
-			c.requireSuccess("user", "add", "later", "read-write", "--offline")
-			c.copyFile("operator/security/users.toml", "first/security/users.toml")
-		}, "WRONGPASS"},
-		"restore": {func(c *cluster) {
+const unconfirmedUsersReply = "cannot fetch the current users"
+
+// The machines keep the users.toml of their installation, which has the removed user and the revoked secret, and no other record.
+func TestMachinesThatHaveAllLostTheConfigurationAdmitNoUser(t *testing.T) {
+	for name, applyRemedy := range map[string]func(c *cluster){
+		"adopt": func(c *cluster) { c.requireSuccess("adopt") },
+		"restore": func(c *cluster) {
 			c.removePath(".", firstMachines...)
 			c.startMachines(firstMachines...)
 			c.requireSuccess("restore", "--input", c.getPath("backup"))
-		}, "WRONGPASS"},
-		"second init with older users": {func(c *cluster) {
-			c.copyFile("first/security/users.toml", "operator/security/users.toml")
-			c.resetMachines(firstMachines...)
-			c.removePath(".", firstMachines...)
-			c.startMachines(firstMachines...)
-			c.requireSuccess("init")
-		}, "PONG"},
-		"adopt with older users": {func(c *cluster) {
-			c.copyFile("first/security/users.toml", "operator/security/users.toml")
-			c.requireSuccess("adopt")
-		}, "PONG"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, seeds := startClusterWithUsers(t, "former", "payments")
-			gatewayAddress := c.getGatewayAddress("m1")
-			addresses := append([]string{gatewayAddress}, seeds...)
-			c.requireSuccess("user", "remove", "former")
+			gatewayAddress, first := c.getGatewayAddress("m1"), c.getClient().GetCluster()
+			c.copyFile("operator/security/admin.secret", "revoked.secret")
+			for _, change := range []string{"remove former", "rotate admin", "revoke-previous admin"} {
+				c.requireSuccess(strings.Fields("user " + change)...)
+			}
 			c.requireSuccess("backup", "--output", c.getPath("backup"))
 			c.removePath("configuration", firstMachines...)
+			c.resetMachines(firstMachines...)
 			c.startMachines(firstMachines...)
-			testcluster.WaitUntil(t, func() error { // From then on, the machines would admit the users of a current file.
-				if !c.getClient().IsUnadopted(t.Context()) {
-					return errors.New("no shard's majority reports that the cluster has no document")
-				}
-				return nil
-			})
+			addresses := append([]string{gatewayAddress, c.startGateway("--config", c.getPath("first/cluster.toml"), "--machine=m1")}, seeds...)
+			require.NoError(t, c.getClient().WaitUntilServing(testcluster.NewContext(t)))
 			for _, address := range addresses {
-				c.waitForReply("cannot fetch the current users", address, "payments", "GET", "card")
-				require.Contains(t, c.sendCommand(address, "former", "SET", "card", "0"), "cannot fetch the current users")
+				require.Contains(t, c.waitForFirstReply(address, "former"), unconfirmedUsersReply)
 			}
+			c.copyFile("operator/security/admin.secret", "current.secret")
+			c.copyFile("revoked.secret", "operator/security/admin.secret")
+			monitorPort, _ := first.FindMonitorPort("m1")
+			c.waitForHTTPResponse(http.StatusServiceUnavailable, "admits no user", first.Nodes[0].AdminPort, adminapi.StatusPath, "admin")
+			c.waitForHTTPResponse(http.StatusServiceUnavailable, "admits no user", monitorPort, "/metrics", "admin")
+			c.copyFile("current.secret", "operator/security/admin.secret")
+			require.Contains(t, c.requireFailure("status"), "admits no user")
 
-			testCase.applyRemedy(c)
+			applyRemedy(c)
 			c.waitForReply("OK", gatewayAddress, "payments", "SET", "card", "1")
 			for _, address := range addresses {
 				c.waitForReply("PONG", address, "payments", "PING")
-				c.waitForReply(testCase.expectedFormerReply, address, "former", "PING")
+				require.Contains(t, c.sendCommand(address, "former", "PING"), "WRONGPASS")
 			}
 		})
 	}
+}
+
+func TestOnlyTheAuthorityOrAValidOperatorCertificateInitializesACluster(t *testing.T) {
+	c := startMachines(t, "--tls")
+	files := security.Directory(c.getPath("operator/security"))
+	file, err := topology.LoadCluster(c.getPath("operator/cluster.toml"))
+	require.NoError(t, err)
+	require.NoError(t, files.IssueOperatorCertificate(file.ID, -time.Hour))
+	require.NoError(t, os.Rename(files.GetSignerFile(), c.getPath("authority.pem")))
+	require.Contains(t, c.requireFailure("init", "--timeout=2s"), "leasekv certs operator")
+	require.Contains(t, c.waitForFirstReply(file.Nodes[0].GetClientAddress(), "admin"), unconfirmedUsersReply)
+
+	c.copyFile("authority.pem", "operator/security/authority.pem")
+	c.requireSuccess("certs", "operator")
+	require.NoError(t, os.Remove(files.GetSignerFile()))
+	require.NoError(t, os.Remove(c.getPath("first/security/users.toml")))
+	c.requireSuccess("init")
+	for _, node := range file.Nodes {
+		require.Equal(t, "PONG", c.sendCommand(node.GetClientAddress(), "admin", "PING"))
+	}
+	auditLog, err := os.ReadFile(c.getPath("m1/logs/audit-commands.log"))
+	require.NoError(t, err)
+	require.Contains(t, string(auditLog), "user="+security.OperatorName)
+
+	require.NoError(t, os.Remove(files.GetOperatorFile()))
+	c.requireSuccess("user", "add", "payments", "read-write")
+	c.requireRestartableGroup(firstMachines...)
+}
+
+func TestAdoptStoresTheUsersAfterTLSIsTurnedOn(t *testing.T) {
+	c := startCluster(t)
+	address := c.getGatewayAddress("m1")
+	c.waitForReply("OK", address, "", "SET", "card", "100")
+	c.stopMachines(firstMachines...)
+	c.editClusterFiles(`(?m)^security_directory = .*`, fmt.Sprintf("security_directory = %q", c.getPath("operator/security")))
+	c.requireSuccess("certs")
+	c.startMachines(firstMachines...)
+	require.Contains(t, c.waitForFirstReply(address, "admin"), unconfirmedUsersReply)
+	c.requireSuccess("adopt")
+	c.waitForReply("100", address, "admin", "GET", "card")
 }
 
 // resetMachines stops the machines, and removes their identity files.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ func (c *cluster) waitForFirstReply(address, user string) (reply string) {
 }
 
 func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testing.T) {
-	for _, evidence := range []string{"mark-restored", "--recover", "identity directory", "missing identity file"} {
+	for _, evidence := range []string{"mark-restored", "--recover", "identity directory", "missing identity file", "none"} {
 		t.Run(evidence, func(t *testing.T) {
 			c, seeds := startClusterWithUsers(t, "removed")
 			addresses, groupNodes := []string{seeds[0], c.getGatewayAddress("m3")}, c.getClient().GetDocument().Group.Nodes
@@ -50,6 +51,8 @@ func TestRestoredMachineAdmitsNoUserUntilAMajorityHasStatedTheRevision(t *testin
 				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory)
 			case "--recover":
 				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory, "--recover=first")
+			case "none":
+				arguments = append(arguments, "--identity-dir="+identityfile.NoDirectory)
 			case "missing identity file":
 				arguments = append(arguments, "--identity-dir="+c.getPath("new-identity"))
 			}
@@ -97,7 +100,7 @@ func TestMachinesThatHaveAllLostTheirIdentityFilesAdmitTheirUsers(t *testing.T) 
 }
 
 // Only the node directories return, so each machine starts with the document of the restore, and discards it.
-func TestMachinesAdmitTheirUsersAfterAReturnToTheNodeDirectoriesFromBeforeARestore(t *testing.T) {
+func TestMachinesNeedAnAdoptionAfterAReturnToTheNodeDirectoriesFromBeforeARestore(t *testing.T) {
 	c, seeds := startClusterWithUsers(t, "payments")
 	gatewayAddress, nodes := c.getGatewayAddress("m1"), c.getClient().GetCluster().Nodes
 	c.requireSuccess("backup", "--output", c.getPath("backup"))
@@ -120,6 +123,9 @@ func TestMachinesAdmitTheirUsersAfterAReturnToTheNodeDirectoriesFromBeforeAResto
 	c.waitForReply("OK", gatewayAddress, "payments", "SET", "card", "1")
 
 	swapNodeDirectories(".discarded", ".saved")
+	c.waitForReply(unconfirmedUsersReply, gatewayAddress, "payments", "PING")
+	c.copyFile("first/cluster.toml", "operator/cluster.toml")
+	c.requireSuccess("adopt")
 	c.waitForReply("OK", gatewayAddress, "payments", "SET", "card", "2")
 	c.waitForReply("PONG", seeds[0], "payments", "PING")
 }
@@ -129,11 +135,6 @@ func TestGatewayOfAMachineThatMayHaveLostItsNodesNeedsAMajority(t *testing.T) {
 	client := c.getClient()
 	// The nodes of m1 will have no leader, m2 will be unable to ask its nodes, those of m3 will be stopped, and m4 has none.
 	stores := map[string]*security.Store{}
-	for _, name := range []string{"m1", "m2", "m3", "m4"} {
-		stores[name] = securitytest.OpenStore(t, securitytest.CreateDirectory(t, "blue", "m1"), "blue", "m1")
-		stores[name].SetSharedUsers(client.GetDocument().Users)
-		stores[name].ConfirmUsersUntil(time.Time{})
-	}
 	waitForState := func(name string, isUnconfirmed bool) {
 		testcluster.WaitUntil(t, func() error {
 			if stores[name].ReloadFiles(slog.New(slog.DiscardHandler)); stores[name].GetState().Status.AreUsersUnconfirmed != isUnconfirmed {
@@ -142,41 +143,49 @@ func TestGatewayOfAMachineThatMayHaveLostItsNodesNeedsAMajority(t *testing.T) {
 			return nil
 		})
 	}
-	c.stopGroup()
-	c.killMachines("m2", "m3")
-	for name, store := range stores {
+	var isCertificateLost atomic.Bool
+	for _, name := range []string{"m1", "m2", "m3", "m4"} {
+		store := securitytest.OpenStore(t, securitytest.CreateDirectory(t, "blue", "m1"), "blue", "m1")
+		stores[name] = store
+		store.SetUsers(client.GetDocument().Users)
+		store.ConfirmUsersUntil(time.Time{})
 		waitForState(name, true)
-		loadClient := func() (*adminclient.Client, error) { return client, nil }
-		if name == "m2" {
-			loadClient = func() (*adminclient.Client, error) {
+		loadClient := func() (*adminclient.Client, error) {
+			if name == "m2" && isCertificateLost.Load() {
 				return adminclient.NewMachineClient(client.GetCluster(), "without-certificate").WithDocument(client.GetDocument())
 			}
-		} else {
-			store.ConfirmUsers()
+			return client, nil
 		}
-		go adminclient.UsersLease{LoadClient: loadClient, MachineName: name, Store: store, Duration: 3 * time.Second}.RenewUntilDone(t.Context(), time.Now())
+		go adminclient.UsersLease{LoadClient: loadClient, MachineName: name, Store: store, Duration: 3 * time.Second}.RenewUntilDone(t.Context())
+		waitForState(name, false)
 	}
+	isCertificateLost.Store(true)
+	c.stopGroup()
+	c.killMachines("m2", "m3")
 	waitForState("m1", true)
-	waitForState("m2", false)
 	waitForState("m3", true)
 	waitForState("m4", true)
+	waitForState("m2", false)
 	c.startMachines("m2")
 	for name := range stores {
 		waitForState(name, false)
 	}
 }
 
-func TestUserListFailsWhileMachinesEnforceAnotherFile(t *testing.T) {
+func TestMachinesIgnoreTheirUsersFile(t *testing.T) {
 	c := startMachines(t, "--tls")
 	c.requireSuccess("user", "add", "former", "read-write")
-	c.copyFile("operator/security/users.toml", "first/security/users.toml")
-	c.copyFile("operator/security/former.secret", "former.secret")
+	content, err := os.ReadFile(c.getPath("operator/security/users.toml"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(c.getPath("first/security/users.toml"), []byte(c.formatLaterUsers(string(content))), 0o600))
 	c.requireSuccess("user", "remove", "former")
-	c.copyFile("former.secret", "operator/security/former.secret")
 	c.requireSuccess("init")
-	c.waitForOutput(`the machines \(m1, m2, m3\) enforce another users.toml`, "user", "list")
-	c.requireFailure("user", "list")
-	c.requireSuccess("user", "add", "later", "read-only")
 	require.NotContains(t, c.requireSuccess("user", "list"), "former")
-	require.Contains(t, c.sendCommand(c.getGatewayAddress("m1"), "former", "PING"), "WRONGPASS")
+	addresses := []string{c.getGatewayAddress("m1"), c.getClient().GetCluster().Nodes[0].GetClientAddress()}
+	c.killMachines(firstMachines...)
+	c.startMachines(firstMachines...)
+	for _, address := range addresses {
+		c.waitForReply("PONG", address, "admin", "PING")
+		require.Contains(t, c.sendCommand(address, "former", "PING"), "WRONGPASS")
+	}
 }

@@ -27,12 +27,14 @@ func TestRecoverRefusesUsersThatAreOlderThanThoseOfAGateway(t *testing.T) {
 			c.waitForOutput("a gateway has those of revision", "recover")
 			assert.Contains(t, c.requireFailure("recover", "--force", "--remove-unreachable"), "nothing was modified")
 			assert.NotEqual(t, "OK", c.sendCommand(seeds[0], "former", "SET", "{b}card", "0"))
+			arguments := []string{"recover", "--force", "--remove-unreachable"}
 			if hasNewestFile {
 				c.copyFile("newest.toml", "operator/security/users.toml")
 			} else {
-				c.requireSuccess("user", "remove", "former", "--offline")
+				require.NoError(t, security.Directory(c.getPath("application")).EditUsers(security.NewUserRemoval("former")))
+				arguments = append(arguments, "--users", c.getPath("application/users.toml"))
 			}
-			c.requireSuccess("recover", "--force", "--remove-unreachable")
+			c.requireSuccess(arguments...)
 			c.waitForReply("WRONGPASS", seeds[0], "former", "PING")
 		})
 	}

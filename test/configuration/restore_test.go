@@ -177,10 +177,10 @@ func TestSettingsAndUsersAreInForceBeforeARepeatedRestoreLoadsData(t *testing.T)
 		details, err := client.FetchDetails(t.Context(), node)
 		require.NoError(t, err)
 		assert.Equal(t, "24h0m0s 64", details.Settings["request_id_retention"]+" "+details.Settings["memory_limit_mib"])
-		assert.Contains(t, c.sendCommand(node.GetClientAddress(), "former", "PING"), "WRONGPASS")
+		assert.Regexp(t, "WRONGPASS|"+unconfirmedUsersReply, c.sendCommand(node.GetClientAddress(), "former", "PING"))
 	}
 	for _, name := range firstMachines {
-		assert.Contains(t, c.sendCommand(c.getGatewayAddress(name), "former", "PING"), "WRONGPASS")
+		assert.Regexp(t, "WRONGPASS|"+unconfirmedUsersReply, c.sendCommand(c.getGatewayAddress(name), "former", "PING"))
 	}
 	require.NoError(t, repeated.WaitForExit(testcluster.NewContext(t)), repeated.GetOutput())
 	c.waitForReply("100", c.getGatewayAddress("m2"), "admin", "GET", "card")

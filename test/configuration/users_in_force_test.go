@@ -80,7 +80,7 @@ func TestReplacedMachineThatStartsAloneAdmitsNoUser(t *testing.T) {
 	c.waitForReply("PONG", memberAddress, "admin", "PING")
 }
 
-func TestAdminAndMonitorPortsAdmitOnlyAnAdminWhileUsersAreUnconfirmed(t *testing.T) {
+func TestAdminAndMonitorPortsAdmitOnlyTheOperatorCertificateWhileUsersAreUnconfirmed(t *testing.T) {
 	for _, state := range []string{"wiped", "restored"} {
 		t.Run(state, func(t *testing.T) {
 			c, _ := startClusterWithUsers(t, "former", "kept")
@@ -99,9 +99,11 @@ func TestAdminAndMonitorPortsAdmitOnlyAnAdminWhileUsersAreUnconfirmed(t *testing
 			}
 			c.startMachines("m3")
 			for port, path := range paths {
-				c.waitForHTTPStatus(http.StatusOK, port, path, "admin")
+				c.waitForHTTPStatus(http.StatusServiceUnavailable, port, path, "admin")
 				c.waitForHTTPStatus(http.StatusServiceUnavailable, port, path, "former")
 			}
+			_, err := client.GetMachineStatus(t.Context(), "m3")
+			require.NoError(t, err)
 			c.startMachines("m1", "m2")
 			for port, path := range paths {
 				c.waitForHTTPStatus(http.StatusOK, port, path, "kept")

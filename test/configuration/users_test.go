@@ -80,8 +80,7 @@ func TestEveryChangeOfAUserReachesEveryProcess(t *testing.T) {
 	assert.Contains(t, c.requireSuccess("user", "list"), "read-only")
 	require.NoError(t, os.Remove(c.getPath("operator/security/admin.secret")))
 	assert.Contains(t, c.requireFailure("user", "remove", "offline"), "add --offline")
-	c.requireSuccess("user", "remove", "offline", "--offline")
-	c.copyFile("operator/security/users.toml", "first/security/users.toml")
+	assert.Contains(t, c.requireFailure("user", "remove", "offline", "--offline"), "m3): make sure")
 	requireChanges := func() {
 		for _, address := range addresses {
 			c.waitForReply("WRONGPASS", address, "offline", "PING")
@@ -114,7 +113,7 @@ func TestOutdatedMachineReadmitsNoRemovedUser(t *testing.T) {
 	assert.Contains(t, c.requireFailure("user", "remove", "former"), "keeps its previous access")
 	c.copyFile("newest.toml", "operator/security/users.toml")
 	c.startMachines("m3")
-	c.waitForReply("PONG", seeds[0], "former", "PING")
+	assert.Contains(t, c.waitForFirstReply(seeds[0], "former"), unconfirmedUsersReply)
 
 	restarted := c.startApplicationGateway(seeds)
 	assert.Contains(t, c.sendCommand(restarted, "former", "PING"), "TRYAGAIN this server cannot fetch the current users")

@@ -15,19 +15,9 @@ func TestGatewayOfAWipedMachineAdmitsNoUserUntilItHasTheDocument(t *testing.T) {
 
 	c.startMachines("m3")
 	require.Contains(t, c.waitForFirstReply(address, "removed"), "TRYAGAIN this server cannot fetch the current users")
-	c.startMachines("m1")
+	c.startMachines("m1", "m2")
 	c.waitForReply("WRONGPASS", address, "removed", "PING")
 	c.waitForReply("PONG", address, "admin", "PING")
-}
-
-func TestGatewayOfAClusterWithoutAGroupAdmitsTheUsersOfItsFile(t *testing.T) {
-	c, _ := startClusterWithUsers(t, "installed")
-	address := c.getGatewayAddress("m3")
-	c.killMachines(firstMachines...)
-	c.removePath("configuration", firstMachines...)
-
-	c.startMachines("m3", "m1")
-	c.waitForReply("PONG", address, "installed", "PING")
 }
 
 func TestNodesOfAWipedMachineAdmitNoUserUntilItHasTheDocument(t *testing.T) {
@@ -40,14 +30,7 @@ func TestNodesOfAWipedMachineAdmitNoUserUntilItHasTheDocument(t *testing.T) {
 		c.startMachines("m3")
 		require.Contains(t, c.sendCommand(seeds[0], "removed", "PING"), "CLUSTERDOWN")
 	}
-	c.startMachines("m1")
+	c.startMachines("m1", "m2")
 	c.waitForReply("WRONGPASS", seeds[0], "removed", "PING")
 	c.waitForReply("PONG", seeds[0], "admin", "PING")
-}
-
-func TestEmptyNodesOfANewClusterAdmitTheUsersOfTheirFile(t *testing.T) {
-	c := startMachines(t, "--tls")
-	for _, node := range c.getClient().GetCluster().Nodes {
-		c.waitForReply("PONG", node.GetClientAddress(), "admin", "PING")
-	}
 }

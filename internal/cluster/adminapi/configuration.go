@@ -9,10 +9,11 @@ import (
 const (
 	// ConfigurationPath answers GET with a ConfigurationResponse. With ?epoch=E&index=I it includes the document if that is newer,
 	// with ?confirm a leader of the configuration group first asks a majority, and ?details adds NodeDetails.
-	// ?users=REVISION needs the role read-write or a machine's certificate, and adds Users.
+	// ?users=REVISION states the revision of a gateway's users, and needs the role read-write or a machine's certificate.
 	// POST takes a DocumentRequest, and is the group's compare-and-set.
 	ConfigurationPath = "/v1/configuration"
 	// OfferPath takes a DocumentRequest. Any node keeps the document if it is newer, and its supervisor then stores it.
+	// With ?confirmed, the supervisor states that the users of the document were current after its start.
 	OfferPath = "/v1/configuration/offer"
 )
 
@@ -37,8 +38,8 @@ type ConfigurationResponse struct {
 	NodeDetails
 	// Document has no users for the role read-only.
 	Document []byte `json:"document,omitempty"`
-	// Users is the users file that the node enforces, if its revision exceeds that of the request. It can be newer than the document's.
-	Users string `json:"users,omitempty"`
+	// IsUnconfirmed is true in a secured cluster unless the present peer connections prove that the node's users are current.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// Incarnation is that of the node's data, or nil if it is empty.
 	Incarnation *raft.HistoryID `json:"incarnation,omitempty"`
 	// IsLeader is set only in the configuration group. With ?confirm, it proves that no newer revision was committed before the request.

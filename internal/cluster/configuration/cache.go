@@ -17,15 +17,21 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// CacheVariable names the CacheFile of a supervisor's children. It is an environment variable because
-// the executable may have been replaced by an earlier release, which would reject a flag.
-const CacheVariable = "LEASEKV_CONFIGURATION_FILE"
+const (
+	// CacheVariable names the CacheFile of a supervisor's children.
+	CacheVariable = "LEASEKV_CONFIGURATION_FILE"
+	// ConfirmationVariable is true for a node whose supervisor has confirmed the users of that file since its own start.
+	ConfirmationVariable = "LEASEKV_CONFIGURATION_CONFIRMED"
+)
 
 // CacheFile is the path of the newest document that a machine has seen. Only its supervisor writes it.
 type CacheFile string
 
 // GetInheritedCache returns the CacheFile of this process's supervisor, or "".
 func GetInheritedCache() CacheFile { return CacheFile(os.Getenv(CacheVariable)) }
+
+// IsInheritedCacheConfirmed reads ConfirmationVariable.
+func IsInheritedCacheConfirmed() bool { return os.Getenv(ConfirmationVariable) == "true" }
 
 // GetNodeDirectory returns the data directory of a node of document's group, which is beside the file.
 func (f CacheFile) GetNodeDirectory(document *Document, id raft.NodeID) string {
@@ -66,79 +72,39 @@ func (f CacheFile) LoadDocument() (*Document, error) {
 
 // SaveDocument durably replaces the file.
 func (f CacheFile) SaveDocument(document *Document) error {
-	return f.replaceFile(string(f), EncodeDocument(document))
-}
-
-// GetUnconfirmedMark returns the path of a file that exists while the machine's users.toml may be older than the cluster's users.
-// It has no effect on a process that has a document.
-func (f CacheFile) GetUnconfirmedMark() string { return string(f) + ".unconfirmed" }
-
-// CreateUnconfirmedMark durably creates GetUnconfirmedMark.
-func (f CacheFile) CreateUnconfirmedMark() error { return f.replaceFile(f.GetUnconfirmedMark(), nil) }
-
-// HasUnconfirmedMark is also true if that is unknown.
-func (f CacheFile) HasUnconfirmedMark() bool {
-	_, err := os.Stat(f.GetUnconfirmedMark())
-	return f != "" && !errors.Is(err, fs.ErrNotExist)
-}
-
-// EnforceUnconfirmedMark leaves the users of store unconfirmed while the mark exists, until it gets those of a document.
-// A call of store.ReloadFiles must follow.
-func (f CacheFile) EnforceUnconfirmedMark(ctx context.Context, store *security.Store) {
-	if !f.HasUnconfirmedMark() {
-		return
-	}
-	store.ConfirmUsersUntil(time.Time{})
-	go func() {
-		for clock.SleepUntilDone(ctx, UsersPollInterval) {
-			if !f.HasUnconfirmedMark() {
-				store.ConfirmUsers()
-				return
-			}
-		}
-	}()
-}
-
-func (f CacheFile) replaceFile(path string, data []byte) error {
 	directory := filepath.Dir(string(f))
 	if err := os.Mkdir(directory, 0o700); err == nil {
 		if err := vfs.SyncDirectory(filepath.Dir(directory)); err != nil {
 			return err
 		}
 	}
-	return vfs.ReplaceFile(path, data, 0o600)
+	return vfs.ReplaceFile(string(f), EncodeDocument(document), 0o600)
 }
 
-// Exists is false before the supervisor has stored a document.
-func (f CacheFile) Exists() bool {
-	_, err := os.Stat(string(f))
-	return err == nil
-}
-
-// ShareUsers gives store the users of the file now, and those of each later version until ctx is done. The first version confirms them.
+// ShareUsers gives store the users of the file now, and those of each later version until ctx is done. It does not confirm them.
 // Call it before store.WatchFiles.
 func (f CacheFile) ShareUsers(ctx context.Context, store *security.Store, logger *slog.Logger) {
+	const pollInterval = 100 * time.Millisecond
 	var loaded fs.FileInfo
 	loadUsers := func() {
 		info, err := os.Stat(string(f))
+		if errors.Is(err, fs.ErrNotExist) { // The machine has taken another incarnation.
+			store.SetUsers("")
+			loaded = nil
+		}
 		if err != nil || loaded != nil && os.SameFile(info, loaded) && info.ModTime().Equal(loaded.ModTime()) {
 			return
 		}
 		if document, _ := f.LoadDocument(); document != nil { // The supervisor reports a damaged file.
-			if store.SetSharedUsers(document.Users); loaded == nil {
-				store.ConfirmUsers()
-			}
+			store.SetUsers(document.Users)
 			loaded = info
 		}
 	}
 	loadUsers()
 	store.ReloadFiles(logger)
 	go func() {
-		for clock.SleepUntilDone(ctx, UsersPollInterval) {
+		for clock.SleepUntilDone(ctx, pollInterval) {
 			loadUsers()
 		}
 	}()
 }
-
-// UsersPollInterval is the period at which ShareUsers checks the file.
-const UsersPollInterval = 100 * time.Millisecond

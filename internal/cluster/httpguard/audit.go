@@ -15,6 +15,9 @@ func (g *Guard) recordRequest(request *http.Request, required security.Role, ref
 	}
 	user, _, _ := request.BasicAuth()
 	record := auditlog.Request{User: g.store.GetState().Users.FilterName(user), Address: request.RemoteAddr, Name: request.Method + " " + request.URL.Path}
+	if g.isFromOperator(request) {
+		record.User = security.OperatorName
+	}
 	record.CommandLine, _ = url.QueryUnescape(request.Header.Get(auditlog.CommandHeader)) // An invalid one is omitted.
 	if refusal == nil {
 		g.auditLog.RecordCommand(record)

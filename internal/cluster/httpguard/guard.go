@@ -36,8 +36,12 @@ const handshakeInterval = 2 * time.Millisecond
 
 var errNotAuthenticated = errors.New("the user or the secret is missing or wrong")
 
-// The role admin is exempt, because the repair of a cluster that has only wiped or restored machines needs it.
-var errUnconfirmedUsers = errors.New("this machine cannot fetch the current users, and admits only the role admin until it has them")
+// ErrUnconfirmedUsers is the refusal of every secret by a process whose users are unconfirmed. Its response has UnconfirmedHeader.
+var ErrUnconfirmedUsers = errors.New("this machine admits no user until the majority of a shard confirms its configuration document: " +
+	"for init, adopt, restore or recover, use a host that has authority.pem, or operator.pem from leasekv certs operator")
+
+// UnconfirmedHeader distinguishes ErrUnconfirmedUsers from the other responses with status 503.
+const UnconfirmedHeader = "Leasekv-Users-Unconfirmed"
 
 // Guard protects one server. It is safe for concurrent use.
 type Guard struct {
@@ -100,12 +104,14 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 	if required == security.RoleNone {
 		return http.StatusOK, nil
 	}
+	if _, _, hasSecret := request.BasicAuth(); hasSecret && g.store.GetState().Status.AreUsersUnconfirmed && !g.isFromOperator(request) {
+		header.Set(UnconfirmedHeader, "true")
+		return http.StatusServiceUnavailable, ErrUnconfirmedUsers
+	}
 	switch actual := g.authenticateRequest(request); {
 	case actual == security.RoleNone:
 		header.Set("WWW-Authenticate", `Basic realm="leasekv"`)
 		return http.StatusUnauthorized, errNotAuthenticated
-	case actual != security.RoleAdmin && g.store.GetState().Status.AreUsersUnconfirmed && !g.IsFromMachine(request):
-		return http.StatusServiceUnavailable, errUnconfirmedUsers
 	case actual < required:
 		return http.StatusForbidden, fmt.Errorf("this request needs the role %s, but the credentials have the role %s", required, actual)
 	case !g.admitConnection(request.Context()):
@@ -117,7 +123,7 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 	return http.StatusOK, nil
 }
 
-// HasRole reports whether the sender of a request that AuthorizeRequest has accepted also has the required role.
+// HasRole reports whether the sender of request has the required role, even if the users are unconfirmed. It does not replace AuthorizeRequest.
 func (g *Guard) HasRole(request *http.Request, required security.Role) bool {
 	return g.authenticateRequest(request) >= required
 }
@@ -128,11 +134,24 @@ func (g *Guard) IsFromMachine(request *http.Request) bool { return g.IsFromNamed
 // IsFromNamedMachine is IsFromMachine for one machine, unless name is empty.
 func (g *Guard) IsFromNamedMachine(request *http.Request, name string) bool {
 	_, _, hasSecret := request.BasicAuth()
-	return !hasSecret && request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, name) == nil
+	return !hasSecret && g.hasCertificate(request, name) && !g.hasCertificate(request, security.OperatorName)
 }
 
-// authenticateRequest accepts a user's secret, or a machine's certificate, which may only read.
+func (g *Guard) hasCertificate(request *http.Request, name string) bool {
+	return request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, name) == nil
+}
+
+// isFromOperator reports whether the operator's certificate authenticates request. A secret that can be checked takes precedence.
+func (g *Guard) isFromOperator(request *http.Request) bool {
+	_, _, hasSecret := request.BasicAuth()
+	return (!hasSecret || g.store.GetState().Status.AreUsersUnconfirmed) && g.hasCertificate(request, security.OperatorName)
+}
+
+// authenticateRequest accepts the operator's certificate, a user's secret, or a machine's certificate, which may only read.
 func (g *Guard) authenticateRequest(request *http.Request) security.Role {
+	if g.isFromOperator(request) {
+		return security.RoleAdmin
+	}
 	user, secret, hasSecret := request.BasicAuth()
 	if !hasSecret {
 		if g.IsFromMachine(request) {

@@ -146,7 +146,7 @@ func (p Path) RemoveFile() error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(p.GetLogEndDirectory()), os.RemoveAll(p.getUsersRevisionPath())); err != nil {
+	if err := os.RemoveAll(p.GetLogEndDirectory()); err != nil {
 		return err
 	}
 	if err := os.Remove(string(p)); errors.Is(err, fs.ErrNotExist) {

@@ -78,7 +78,7 @@ func TestStoreFollowsTheWholeChain(t *testing.T) {
 
 func TestInvalidLocalFileIsADifference(t *testing.T) {
 	directory, store := createDirectory(t)
-	for _, path := range []string{directory.GetUsersFile(), directory.GetMachineFile("m1"), directory.GetAuthorityFile()} {
+	for _, path := range []string{directory.GetMachineFile("m1"), directory.GetAuthorityFile()} {
 		require.NoError(t, os.Truncate(path, 40))
 		require.Contains(t, directory.DescribeDifference("m1", store.GetState().Status), path)
 		require.NoError(t, os.Remove(path))

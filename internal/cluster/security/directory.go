@@ -20,10 +20,11 @@ import (
 // Directory is the path of a security directory. Each host holds only the files that it needs:
 //
 //	ca.pem              the trusted authorities, the newest last (all hosts)
-//	users.toml          roles and secret hashes (machines)
+//	users.toml          roles and secret hashes (the host that runs init or adopt)
 //	machine-<name>.pem  a machine's certificate and key, in one file so that one rename replaces both
 //	<user>.secret       a user's secret (that user's hosts)
 //	authority.pem       the certificate and key of the authority that signs (the issuing host)
+//	operator.pem        a certificate that stands in for authority.pem as an admin (an operator's host)
 type Directory string
 
 const (

@@ -16,7 +16,7 @@ func (d Directory) getReplacedUsersFile() string { return d.GetUsersFile() + ".r
 func (d Directory) FindOriginalRevision(present *Users) uint64 {
 	own, _ := d.ReadUsers() // Both files are optional.
 	data, _ := os.ReadFile(d.getReplacedUsersFile())
-	for _, users := range []*Users{own, SelectUsers(nil, string(data))} {
+	for _, users := range []*Users{own, ParseStoredUsers(string(data))} {
 		if users.GetRevision() > 0 && users.HasEqualAccess(present) {
 			return users.GetRevision()
 		}

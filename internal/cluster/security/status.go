@@ -23,13 +23,13 @@ type Status struct {
 	// ReloadError says why files on disk are not in use.
 	ReloadError string `json:"reload_error,omitempty"`
 	// AreUsersUnconfirmed is true while the cluster may have newer users, so that no user has any permission.
-	AreUsersUnconfirmed bool `json:"-"`
+	AreUsersUnconfirmed bool `json:"are_users_unconfirmed,omitempty"`
 }
 
 func newStatus(certificates *Certificates, users *Users) Status {
 	return Status{
 		Certificate: digestChain(certificates.ClientPort.Certificates[0]), CertificateExpiry: certificates.expiry,
-		Authorities: digestCertificates(certificates.authorities...), Users: formatDigest(users.Format()),
+		Authorities: digestCertificates(certificates.authorities...), Users: users.ComputeDigest(),
 	}
 }
 
@@ -51,15 +51,14 @@ func formatDigest(data []byte) string {
 }
 
 // DescribeDifference returns "" if a node of the named machine with the given status has no invalid file,
-// and uses the content of those files that d holds.
+// and uses the certificates that d holds.
 func (d Directory) DescribeDifference(machineName string, status Status) string {
 	if status.ReloadError != "" {
 		return strings.ReplaceAll(status.ReloadError, "\n", "; ")
 	}
 	authorities, authoritiesErr := credentials.ReadAuthorities(d.GetAuthorityFile())
 	pair, pairErr := readKeyPair(d.GetMachineFile(machineName))
-	users, usersErr := d.ReadUsers()
-	for _, err := range []error{authoritiesErr, pairErr, usersErr} {
+	for _, err := range []error{authoritiesErr, pairErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "cannot be compared with this host's " + strings.ReplaceAll(err.Error(), "\n", "; ")
 		}
@@ -69,8 +68,6 @@ func (d Directory) DescribeDifference(machineName string, status Status) string 
 		return "differs from " + d.GetAuthorityFile()
 	case pairErr == nil && digestChain(pair) != status.Certificate:
 		return "differs from " + d.GetMachineFile(machineName)
-	case usersErr == nil && formatDigest(users.Format()) != status.Users:
-		return "differs from " + d.GetUsersFile()
 	}
 	return ""
 }

@@ -33,13 +33,11 @@ type Store struct {
 	readCertificates func() (*Certificates, error)
 	state            atomic.Pointer[State]
 	versions         [3]fileVersion
-	// loadedUsers is the value of sharedUsers at the last loadState.
-	sharedUsers    atomic.Pointer[string]
-	loadedUsers    string
+	// usersContent is nil while the users file is the source. loadedUsers is its value at the last loadState.
+	usersContent   atomic.Pointer[string]
+	loadedUsers    *string
 	usersDeadline  atomic.Pointer[time.Time]
 	reloadRequests chan struct{}
-	// minimumRevision is that of SetMinimumUsersRevision.
-	minimumRevision atomic.Uint64
 }
 
 // fileVersion changes with a file's content or permissions. It is zero for a missing file.
@@ -49,16 +47,17 @@ type fileVersion struct {
 	changeTime unix.Timespec
 }
 
-// OpenStore fails unless all files of machine are valid.
+// OpenStore fails unless the certificates of machine are valid. The result has no users yet.
 func OpenStore(directory Directory, clusterID string, machine Machine) (*Store, error) {
 	return openStore(directory, directory.GetMachineFile(machine.Name), func() (*Certificates, error) { return directory.ReadCertificates(clusterID, machine) })
 }
 
 func openStore(directory Directory, certificateFile string, readCertificates func() (*Certificates, error)) (*Store, error) {
 	s := &Store{directory: directory, certificateFile: certificateFile, readCertificates: readCertificates, reloadRequests: make(chan struct{}, 1)}
-	s.sharedUsers.Store(new(""))
+	s.usersContent.Store(new(""))
+	s.usersDeadline.Store(&time.Time{})
 	s.versions = s.readVersions()
-	return s, s.loadState(&State{})
+	return s, s.loadState(&State{Users: &Users{}})
 }
 
 // GetState returns the newest valid certificates and users.
@@ -74,24 +73,24 @@ func (s *Store) readVersions() (versions [3]fileVersion) {
 	return versions
 }
 
-// loadState keeps the certificates or the users of previous if the new ones are invalid.
+// loadState keeps the certificates or the users of previous if their files are invalid.
 func (s *Store) loadState(previous *State) error {
-	certificates, certificatesErr := s.readCertificates()
-	users, usersErr := s.directory.ReadUsers()
-	if usersErr != nil {
-		users = nil
+	certificates, err := s.readCertificates()
+	hasExpired := s.hasConfirmationExpired() // A confirmation follows its users, so it is read before them.
+	users := previous.Users
+	if s.loadedUsers = s.usersContent.Load(); s.loadedUsers != nil {
+		users = cmp.Or(ParseStoredUsers(*s.loadedUsers), &Users{})
+	} else if read, usersErr := s.directory.ReadUsers(); usersErr != nil {
+		err = errors.Join(err, usersErr)
+	} else {
+		users = read
 	}
-	areUsersUnconfirmed := s.areUsersUnconfirmed() // A confirmation follows its users, so it is read before them.
-	s.loadedUsers = *s.sharedUsers.Load()
-	users = SelectUsers(cmp.Or(users, previous.Users), s.loadedUsers)
-	err := errors.Join(certificatesErr, usersErr)
-	state := &State{Certificates: cmp.Or(certificates, previous.Certificates), Users: users}
-	if state.Certificates == nil || state.Users == nil {
+	state := &State{Certificates: cmp.Or(certificates, previous.Certificates), Users: new(*users)} // A connection detects each new State by this pointer.
+	if state.Certificates == nil {
 		return err
 	}
-	state.Users = new(*users) // A connection detects each new State by this pointer.
 	state.Status = newStatus(state.Certificates, state.Users)
-	state.Status.AreUsersUnconfirmed = areUsersUnconfirmed || s.isBelowMinimum(users)
+	state.Status.AreUsersUnconfirmed = hasExpired || state.Status.Users == ""
 	if err != nil {
 		state.Status.ReloadError = err.Error()
 	}
@@ -103,7 +102,7 @@ func (s *Store) loadState(previous *State) error {
 // Only one goroutine may call it.
 func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	previous, versions := s.GetState(), s.readVersions()
-	hasEqualUsers := s.loadedUsers == *s.sharedUsers.Load() && previous.Status.AreUsersUnconfirmed == (s.areUsersUnconfirmed() || s.isBelowMinimum(previous.Users))
+	hasEqualUsers := s.loadedUsers == s.usersContent.Load() && previous.Status.AreUsersUnconfirmed == (s.hasConfirmationExpired() || previous.Status.Users == "")
 	if versions == s.versions && hasEqualUsers && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
 		return false
 	}
@@ -121,8 +120,10 @@ func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	switch {
 	case err != nil:
 		logger.Error("a security file is invalid, so its previous content stays in use", "error", err)
+	case status.AreUsersUnconfirmed && previous.Status.AreUsersUnconfirmed:
+		logger.Info("waiting for the majority of a shard to confirm the users")
 	case status.AreUsersUnconfirmed:
-		logger.Error("refusing all users until the admin ports confirm them")
+		logger.Warn("admitting no user until the majority of a shard confirms this machine's configuration document")
 	default:
 		logger.Info("reloaded the security files")
 	}

@@ -43,7 +43,7 @@ type User struct {
 // Users is the content of a users file. It is immutable once it is shared.
 type Users struct {
 	byName map[string]User
-	// revision orders the versions of shared users. It is 0 otherwise, because release 0.3.0 refuses the key.
+	// revision orders the versions that commands have stored in a configuration group. It is 0 before the first.
 	revision uint64
 }
 
@@ -77,8 +77,7 @@ func (u *Users) ListUsers() []User {
 	return users
 }
 
-// gatewayRules with RoleReadWrite are the stored form of RoleGateway. Release 0.4.0 reads and writes that form, whereas
-// an unknown role would make it ignore the cluster's users, and readmit those of its own file.
+// gatewayRules with RoleReadWrite are the stored form of RoleGateway.
 var gatewayRules = []string{"@read,@write", "@feed=role:gateway"}
 
 type usersFile struct {
@@ -95,14 +94,17 @@ type usersFile struct {
 }
 
 // ReadUsers reads and validates the users file.
-func (d Directory) ReadUsers() (*Users, error) {
-	data, err := credentials.ReadFile(d.GetUsersFile())
+func (d Directory) ReadUsers() (*Users, error) { return ReadUsersFile(d.GetUsersFile()) }
+
+// ReadUsersFile is ReadUsers for any path.
+func ReadUsersFile(path string) (*Users, error) {
+	data, err := credentials.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("users file: %w", err)
 	}
 	users, err := ParseUsers(data)
 	if err != nil {
-		return nil, fmt.Errorf("users file %s: %w", d.GetUsersFile(), err)
+		return nil, fmt.Errorf("users file %s: %w", path, err)
 	}
 	return users, nil
 }
@@ -176,7 +178,7 @@ func (u *Users) validateUsers() error {
 		}
 	}
 	// The reserve is for the revision.
-	if size, maxSize := len(u.Format()), credentials.MaxFileSize-64; size > maxSize && !u.IsShared() || size > credentials.MaxFileSize {
+	if size, maxSize := len(u.Format()), credentials.MaxFileSize-64; size > maxSize && u.revision == 0 || size > credentials.MaxFileSize {
 		return fmt.Errorf("the users and their rules have %d bytes, the maximum is %d", size, maxSize)
 	}
 	return nil
@@ -186,7 +188,7 @@ func (u *Users) validateUsers() error {
 func (u *Users) Format() []byte {
 	data := fmt.Appendf(nil, "# Written by leasekv user. Every machine needs the same content.\nformat_version = %d\nuser_count = %d\n",
 		usersFormatVersion, len(u.byName))
-	if u.IsShared() {
+	if u.revision > 0 {
 		data = fmt.Appendf(data, "revision = %d\n", u.revision)
 	}
 	for _, user := range u.ListUsers() {

@@ -132,9 +132,6 @@ func (d Directory) EditUsers(edit UserEdit) error {
 		if err := edit(users); err != nil {
 			return err
 		}
-		if users.IsShared() {
-			users.AdvanceRevision()
-		}
 		if err = d.writeUsers(users); err == nil {
 			_, err = d.installSecrets(users)
 		}

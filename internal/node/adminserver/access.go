@@ -2,10 +2,12 @@ package adminserver
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 )
 
@@ -37,6 +39,9 @@ func (h *handler) authorizeRequest(writer http.ResponseWriter, request *http.Req
 		required = security.RoleReadOnly
 	}
 	statusCode, err := h.guard.AuthorizeRequest(writer.Header(), request, required)
+	if errors.Is(err, httpguard.ErrUnconfirmedUsers) {
+		h.recordPolledUsers(request) // Those of the only machine that is left are unconfirmed.
+	}
 	if err != nil {
 		writeError(writer, statusCode, err)
 	}

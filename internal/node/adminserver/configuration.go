@@ -37,7 +37,25 @@ var reconcilerPaths = []string{
 func (h *handler) addConfigurationRoutes() {
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.ConfigurationPath, http.HandlerFunc(h.serveConfiguration))
 	h.routes.Handle("POST "+adminapi.ConfigurationPath, HandleCommand(h.Configuration.StoreDocument))
-	h.routes.Handle("POST "+adminapi.OfferPath, HandleCommand(h.Configuration.OfferDocument))
+	h.routes.Handle("POST "+adminapi.OfferPath, http.HandlerFunc(h.serveOffer))
+}
+
+func (h *handler) serveOffer(writer http.ResponseWriter, request *http.Request) {
+	HandleCommand(func(ctx context.Context, offer adminapi.DocumentRequest) error {
+		err := h.Configuration.OfferDocument(ctx, offer)
+		if err == nil && h.Security != nil && request.URL.Query().Has("confirmed") {
+			h.Security.ConfirmUsers()
+		}
+		return err
+	})(writer, request)
+}
+
+// recordPolledUsers notes the revision that a gateway states. That can make recover refuse, which the user of an application must not be able to do.
+func (h *handler) recordPolledUsers(request *http.Request) {
+	revision, err := strconv.ParseUint(request.URL.Query().Get("users"), 10, 64)
+	if err == nil && (h.guard.IsFromMachine(request) || h.guard.HasRole(request, security.RoleGateway)) {
+		h.polls.recordUsersRevision(revision, time.Now())
+	}
 }
 
 func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.Request) {
@@ -56,27 +74,16 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 	if values.Has("machine") && (h.guard == nil || h.guard.IsFromMachine(request)) {
 		h.polls.recordMachine(values.Get("machine"))
 	}
-	var newerUsers []byte
-	if values.Has("users") && h.Security != nil {
-		knownRevision, err := strconv.ParseUint(values.Get("users"), 10, 64)
-		switch users := h.Security.GetState().Users; {
-		case err != nil:
-			writeError(writer, http.StatusBadRequest, fmt.Errorf("users must be an unsigned integer: %w", err))
-			return
-		case query.OmitsUsers:
+	if values.Has("users") && h.guard != nil {
+		if query.OmitsUsers {
 			writeError(writer, http.StatusForbidden, fmt.Errorf("reading the users needs the role %s", security.RoleReadWrite))
 			return
-		case users.GetRevision() > knownRevision:
-			newerUsers = users.Format()
 		}
-		// A stated revision can make recover refuse, which the user of an application must not be able to do.
-		if h.guard.IsFromMachine(request) || h.guard.HasRole(request, security.RoleGateway) {
-			h.polls.recordUsersRevision(knownRevision, time.Now())
-		}
+		h.recordPolledUsers(request)
 	}
 	HandleQuery(func(ctx context.Context) (adminapi.ConfigurationResponse, error) {
 		response, err := h.Configuration.GetConfiguration(ctx, query)
-		if response.Users = string(newerUsers); query.HasDetails {
+		if query.HasDetails {
 			h.polls.fillDetails(&response.NodeDetails, time.Now())
 		}
 		return response, err

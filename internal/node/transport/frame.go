@@ -29,8 +29,9 @@ const (
 	channelAck
 	ChannelHistories
 	ChannelBatches
-	// ChannelSlots is unused until a shard has a slot table, when no node of 0.3.0 is left.
 	ChannelSlots
+	// ChannelUsers needs raft.UsersProtocolVersion.
+	ChannelUsers
 )
 
 const (
@@ -85,7 +86,7 @@ func ParseFrame(input []byte, version raft.ProtocolVersion) (channel Channel, pa
 	start := frameHeaderSize + checksumSize
 	end := start + int(payloadSize)
 	switch size = end + checksumSize; {
-	case channel < channelHello || channel > ChannelSlots:
+	case channel < channelHello || channel > ChannelUsers:
 		return 0, nil, 0, fmt.Errorf("%w: unknown channel %d, so this is not the leasekv peer protocol", wire.ErrMalformed, channel)
 	case payloadSize > maxPayloadSize:
 		return 0, nil, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", wire.ErrMalformed, payloadSize, maxPayloadSize)

@@ -123,7 +123,8 @@ func (s *session) handleFrame(channel Channel, payload []byte) {
 		}
 	}
 	switch {
-	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelHistories, channel == ChannelBatches, channel == ChannelSlots, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
+	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelHistories, channel == ChannelBatches, channel == ChannelSlots,
+		(channel == ChannelRaft || channel == ChannelUsers) && peer.Shard == t.options.Identity.Shard:
 		t.counters.ReceivedFrames++
 		t.options.OnFrame(peer.ID, channel, payload)
 	case channel == channelAck:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/auditlog"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
@@ -18,6 +20,9 @@ import (
 
 // ErrAccessDenied reports a wrong secret or an insufficient role, which a retry does not change.
 var ErrAccessDenied = errors.New("access denied")
+
+// ErrUsersUnconfirmed is the only ErrAccessDenied that a retry can change.
+var ErrUsersUnconfirmed = fmt.Errorf("%w: %w", ErrAccessDenied, httpguard.ErrUnconfirmedUsers)
 
 // GetCredentialSource returns the operator's credentials for cluster, or nil if it is not secured.
 func GetCredentialSource(cluster *topology.Cluster) credentials.Source {
@@ -54,6 +59,25 @@ func NewMachineClient(cluster *topology.Cluster, machineName string) *Client {
 		return current, err
 	}
 	return client
+}
+
+// WithoutSecret returns a client that has only the operator's certificate, or an error if the host has none.
+func (c *Client) WithoutSecret() (*Client, error) {
+	directory, client := adminapi.GetSecurityDirectory(c.cluster), *c
+	client.getCredentials = func() (credentials.Credentials, error) {
+		authorities, err := credentials.ReadAuthorities(directory.GetAuthorityFile())
+		return credentials.Credentials{TLS: credentials.NewTLSConfig(authorities)}, err
+	}
+	_, err := directory.LoadOperatorCertificate(c.cluster.ID)
+	return &client, err
+}
+
+// selectOperatorCertificate implements tls.Config.GetClientCertificate. Most requests need none, so it is omitted after any error.
+func (c *Client) selectOperatorCertificate(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	if certificate, err := adminapi.GetSecurityDirectory(c.cluster).LoadOperatorCertificate(c.cluster.ID); err == nil && request.SupportsCertificate(&certificate) == nil {
+		return &certificate, nil
+	}
+	return &tls.Certificate{}, nil
 }
 
 // CheckCredentials returns an error if the files of the client's credentials are unusable.
@@ -98,6 +122,9 @@ func (c *Client) secureRequest(request *http.Request, node topology.Node) (*http
 		}
 	}
 	config := current.ConfigureTLS(node.GetAdminAddress())
+	if len(config.Certificates) == 0 {
+		config.GetClientCertificate = c.selectOperatorCertificate
+	}
 	security.RequireIdentity(config, c.cluster.ID, node.Machine)
 	return request.WithContext(context.WithValue(request.Context(), tlsConfigKey{}, config)), nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -149,6 +150,8 @@ func executeRequest(client *http.Client, node topology.Node, request *http.Reque
 	var refusal adminapi.ErrorResponse
 	isDenied := response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden
 	switch err := decodeResponse(node, response.Body, &refusal); {
+	case response.Header.Get(httpguard.UnconfirmedHeader) != "":
+		return ErrUsersUnconfirmed
 	case isDenied && refusal.Error == "" && response.TLS != nil: // A monitor port refuses in plain text.
 		return fmt.Errorf("%w: HTTP status %d", ErrAccessDenied, response.StatusCode)
 	case err != nil || refusal.Error == "":

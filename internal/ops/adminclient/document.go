@@ -157,7 +157,16 @@ const offerInterval = time.Millisecond
 
 // OfferDocument sends document to nodes, and returns those that have not confirmed it.
 func (c *Client) OfferDocument(ctx context.Context, nodes []topology.Node, document *configuration.Document) (remaining []topology.Node, err error) {
+	return c.DeliverDocument(ctx, nodes, document, false)
+}
+
+// DeliverDocument is OfferDocument for a supervisor. With isConfirmed, the nodes admit the users of document.
+func (c *Client) DeliverDocument(ctx context.Context, nodes []topology.Node, document *configuration.Document, isConfirmed bool) (remaining []topology.Node, err error) {
 	var mutex sync.Mutex
+	path := adminapi.OfferPath
+	if isConfirmed {
+		path += "?confirmed"
+	}
 	request := adminapi.DocumentRequest{Document: configuration.EncodeDocument(document)}
 	ticker := time.NewTicker(offerInterval)
 	defer ticker.Stop()
@@ -165,7 +174,7 @@ func (c *Client) OfferDocument(ctx context.Context, nodes []topology.Node, docum
 		<-ticker.C
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()
-		err := c.sendCommand(ctx, node, adminapi.OfferPath, request)
+		err := c.sendCommand(ctx, node, path, request)
 		if err != nil {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -29,7 +29,7 @@ func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 		if lastFailure == nil || ctx.Err() == nil {
 			lastFailure = err
 		}
-		return err == nil || errors.Is(err, ErrAccessDenied)
+		return err == nil || errors.Is(err, ErrAccessDenied) && !errors.Is(err, ErrUsersUnconfirmed)
 	})
 	if !isDone {
 		return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)

@@ -43,8 +43,10 @@ func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result 
 	if err != nil {
 		return nil, nil, err
 	}
-	if result, err = store.GetClient().FindUsersInEffect(ctx); err != nil {
-		return nil, nil, err
+	if result = document.ParseUsers(); result == nil { // TLS was turned on after the adoption.
+		if result, err = adminapi.GetSecurityDirectory(c.cluster).ReadUsers(); err != nil {
+			return nil, nil, err
+		}
 	}
 	if err := result.ApplyEdit(edit); err != nil {
 		return nil, nil, err
@@ -84,7 +86,7 @@ type usersConfirmation struct {
 
 func (c *Client) newUsersConfirmation(ctx context.Context, users *security.Users, operator credentials.Credentials) *usersConfirmation {
 	confirmation := &usersConfirmation{digest: users.ComputeDigest(), revision: users.GetRevision()}
-	if users.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) == security.RoleNone {
+	if operator.Secret != "" && users.FindRole(operator.User, security.HashSecret([]byte(operator.Secret))) == security.RoleNone {
 		responses, _ := c.CollectDetails(ctx, c.cluster.Nodes) // The other machines cannot confirm.
 		for node := range responses {
 			confirmation.admittingMachines = append(confirmation.admittingMachines, node.Machine)
@@ -94,7 +96,7 @@ func (c *Client) newUsersConfirmation(ctx context.Context, users *security.Users
 }
 
 // collectLaterDigests follows the storing of the change, and returns when ctx is done. A higher revision alone
-// proves nothing, because an offline edit or another epoch can lack the change.
+// proves nothing, because another epoch can lack the change.
 func (u *usersConfirmation) collectLaterDigests(ctx context.Context, store *DocumentStore) {
 	const pollInterval = 250 * time.Millisecond
 	epoch := store.GetClient().document.Revision.Epoch
@@ -105,7 +107,7 @@ func (u *usersConfirmation) collectLaterDigests(ctx context.Context, store *Docu
 			continue
 		}
 		u.laterDocument.Store(document)
-		if users := security.SelectUsers(nil, document.Users); users.GetRevision() > u.revision {
+		if users := document.ParseUsers(); users.GetRevision() > u.revision {
 			u.laterDigests.Store(users.ComputeDigest(), true)
 		}
 	}
@@ -121,51 +123,13 @@ func (u *usersConfirmation) hasNodeExited(node topology.Node, err error) bool {
 func (u *usersConfirmation) checkResponse(machineName, digest string, err error) error {
 	_, isLater := u.laterDigests.Load(digest)
 	switch isRefusal := errors.Is(err, ErrAccessDenied) || errors.Is(err, respconn.ErrAuthentication); {
+	case errors.Is(err, ErrUsersUnconfirmed):
 	case isRefusal && slices.Contains(u.admittingMachines, machineName):
 		return nil
 	case isRefusal, err == nil && digest != u.digest && !isLater:
 		return errOtherUsers
 	}
 	return err
-}
-
-// FindUsersInEffect requires a document. It prefers the operator's file to FetchSharedUsers only if it was edited later, and a node uses it.
-func (c *Client) FindUsersInEffect(ctx context.Context) (*security.Users, error) {
-	own, ownErr := adminapi.GetSecurityDirectory(c.cluster).ReadUsers()
-	hasOwn := ownErr == nil
-	stored, _ := c.FetchSharedUsers(ctx) // Without a response, as for the role read-only, it has those of the document.
-	switch {
-	case stored == nil && hasOwn:
-		return own, nil
-	case stored == nil:
-		if adopted, err := security.ParseUsers([]byte(c.document.Users)); err == nil {
-			return adopted, nil
-		}
-		return nil, ownErr
-	case !hasOwn || own.GetRevision() <= stored.GetRevision():
-		return stored, nil
-	}
-	for _, shard := range c.GetClusterStatus(ctx).Shards {
-		if slices.ContainsFunc(shard.Members, func(member MemberStatus) bool {
-			return member.Status != nil && member.Status.Security.Users == own.ComputeDigest()
-		}) {
-			return own, nil
-		}
-	}
-	return stored, nil
-}
-
-// ListMachinesWithOtherUsers returns the machines with a responding node that does not enforce users.
-func (c *Client) ListMachinesWithOtherUsers(ctx context.Context, users *security.Users) (names []string) {
-	digest := users.ComputeDigest()
-	for _, shard := range c.GetClusterStatus(ctx).Shards {
-		for _, member := range shard.Members {
-			if member.Status != nil && member.Status.Security != nil && member.Status.Security.Users != digest {
-				names = append(names, member.Machine)
-			}
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // waitForDeliveredUsers returns the machines that may not have stored a change which revokes the operator's secret, and have only nodes to ask.

@@ -1,26 +1,24 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"reflect"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 const (
-	// UsersConfirmationTimeout is how long a UsersFollower's users stay in use after the last confirmation.
+	// UsersConfirmationTimeout is how long a gateway's users stay in use after the last confirmation.
 	UsersConfirmationTimeout = 30 * time.Second
 	usersPollInterval        = time.Second
-	// usersSurveyInterval separates the polls of all machines. The polls in between ask one node, over a kept connection.
-	usersSurveyInterval = 5 * time.Second
 )
 
 // UsersFollower gives the store of a gateway without a supervisor the users that the nodes enforce.
@@ -30,15 +28,16 @@ type UsersFollower struct {
 	Store          *security.Store
 	Logger         *slog.Logger
 
-	// known has the newest document and users of the incarnation that was last confirmed.
-	known      usersSurvey
-	surveyTime time.Time
-	hasFailed  bool
+	// client has the document of the last confirmation, which came from source. It is nil before the first.
+	client *Client
+	source topology.Node
+	// usersRevision is that of the users in Store.
+	usersRevision uint64
+	hasFailed     bool
 }
 
 // StartPolling polls once, and then in the background until ctx is done. Call it before Store.WatchFiles.
 func (f *UsersFollower) StartPolling(ctx context.Context) {
-	f.Store.ConfirmUsersUntil(time.Time{})
 	f.pollUsers(ctx)
 	f.Store.ReloadFiles(f.Logger)
 	go func() {
@@ -49,27 +48,26 @@ func (f *UsersFollower) StartPolling(ctx context.Context) {
 }
 
 func (f *UsersFollower) pollUsers(ctx context.Context) {
-	if nodes := f.known.respondingNodes; len(nodes) > 0 && !f.hasFailed && time.Since(f.surveyTime) < usersSurveyInterval {
-		survey, err := f.known.client.surveyUsers(ctx, nodes[:1], f.known.users)
-		if f.setKnown(survey); err == nil {
-			return
-		}
-	}
-	f.surveyTime = time.Now()
+	startTime := time.Now()
 	err := f.confirmUsers(ctx)
 	if err == nil {
-		f.Store.ConfirmUsersUntil(f.surveyTime.Add(UsersConfirmationTimeout))
+		f.Store.ConfirmUsersUntil(startTime.Add(UsersConfirmationTimeout))
 	} else if !f.hasFailed && ctx.Err() == nil {
 		f.Logger.Warn("cannot confirm the users", "cause", err)
 	}
 	f.hasFailed = err != nil
 }
 
-// confirmUsers asks the known machines, and else those of DiscoverClient, which may have replaced them or have been restored.
+// confirmUsers asks the last source over a kept connection, then all known machines, and then those of DiscoverClient,
+// which may have replaced them or have been restored.
 func (f *UsersFollower) confirmUsers(ctx context.Context) error {
 	var knownErr error
-	if f.known.client != nil {
-		if knownErr = f.surveyMachines(ctx, f.known.client); knownErr == nil {
+	if f.client != nil {
+		if !f.hasFailed && f.fetchUsers(ctx, f.client, []topology.Node{f.source}) == nil {
+			return nil
+		}
+		defer f.client.pooled.CloseIdleConnections() // An admin port admits few connections.
+		if knownErr = f.fetchUsers(ctx, f.client, f.client.selectMachineNodes()); knownErr == nil {
 			return nil
 		}
 	}
@@ -80,40 +78,44 @@ func (f *UsersFollower) confirmUsers(ctx context.Context) error {
 	_, isUnadopted := errors.AsType[unadoptedError](err)
 	switch {
 	case err == nil && client.document != nil:
-		return f.surveyMachines(ctx, client)
-	case err == nil || isUnadopted: // Users then change only through the files. That is no confirmation once a group is known.
-		return knownErr
+		return f.fetchUsers(ctx, client, client.selectMachineNodes())
+	case f.client == nil && (isUnadopted || err == nil && client.isUnsupervised(ctx)):
+		return f.Store.FollowUsersFile()
 	}
-	return errors.Join(knownErr, err)
+	return errors.Join(knownErr, cmp.Or(err, ErrNoGroup))
 }
 
-// surveyMachines returns nil if the machines of a shard's majority have responded. Fewer may all have missed a change.
-func (f *UsersFollower) surveyMachines(ctx context.Context, client *Client) error {
-	defer client.pooled.CloseIdleConnections() // An admin port admits few connections.
-	isKnown := f.known.client != nil && f.known.client.cluster.Incarnation == client.cluster.Incarnation
-	var users *security.Users
-	if isKnown {
-		users = f.known.users
+// fetchUsers takes the users of the first of nodes that proves them to be current.
+func (f *UsersFollower) fetchUsers(ctx context.Context, client *Client, nodes []topology.Node) error {
+	source, report, err := client.findConfirmedDocument(ctx, nodes, fmt.Sprint("&users=", f.usersRevision))
+	if err == nil && report.Revision.IsBefore(client.document.Revision) { // It lags, or the cluster was adopted again.
+		report, err = client.FetchNewerDocument(ctx, source, configuration.Revision{})
 	}
-	survey, err := client.surveyUsers(ctx, client.selectMachineNodes(), users)
-	hasMajority := slices.ContainsFunc(survey.client.document.Shards, func(shard configuration.Shard) bool {
-		return holdsMajority(survey.respondingNodes, shard.Layout)
-	})
-	if hasMajority || f.known.client == nil || isKnown && !survey.client.document.Revision.IsBefore(f.known.client.document.Revision) {
-		rand.Shuffle(len(survey.respondingNodes), reflect.Swapper(survey.respondingNodes))
-		f.setKnown(survey)
+	if err == nil && report.Document != nil {
+		client, err = client.WithDocument(report.Document)
 	}
-	if !hasMajority {
-		return errors.Join(fmt.Errorf("the %d machines that have responded hold no majority of a shard", len(survey.respondingNodes)), err)
+	if err != nil {
+		return err
 	}
+	if f.client == nil || f.client.document != client.document {
+		// The majority of another shard may have confirmed later users.
+		revision := client.document.ParseUsers().GetRevision()
+		if f.client == nil || f.client.document.Incarnation != client.document.Incarnation || revision >= f.usersRevision {
+			f.Store.SetUsers(client.document.Users)
+			f.usersRevision = revision
+		}
+	}
+	f.client, f.source = client, source
 	return nil
 }
 
-func (f *UsersFollower) setKnown(survey usersSurvey) {
-	if survey.users == nil {
-		f.Store.SetSharedUsers("")
-	} else if survey.users != f.known.users {
-		f.Store.SetSharedUsers(string(survey.users.Format()))
-	}
-	f.known = survey
+// isUnsupervised reports whether a responding node has no supervisor, so that the cluster cannot have been adopted.
+func (c *Client) isUnsupervised(ctx context.Context) bool {
+	var isFound atomic.Bool
+	_ = ForEachNode(c.selectMachineNodes(), func(node topology.Node) error { // A silent node does not count.
+		report, err := c.FetchNewerDocument(ctx, node, configuration.Revision{})
+		isFound.CompareAndSwap(false, err == nil && !report.HasCache && report.Document == nil)
+		return err
+	})
+	return isFound.Load()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -24,7 +25,8 @@ type GroupRecovery struct {
 }
 
 // PlanGroupRecovery waits for an election of the group, and otherwise looks for the newest copy of its document. It modifies nothing.
-func PlanGroupRecovery(ctx context.Context, store *adminclient.DocumentStore) (recovery GroupRecovery, err error) {
+// users, unless nil, replace those of that copy.
+func PlanGroupRecovery(ctx context.Context, store *adminclient.DocumentStore, users *security.Users) (recovery GroupRecovery, err error) {
 	var fork *adminclient.Fork
 	hasLeader, err := waitForGroup(ctx, store)
 	if hasLeader {
@@ -35,6 +37,9 @@ func PlanGroupRecovery(ctx context.Context, store *adminclient.DocumentStore) (r
 	}
 	if recovery.survey, err = surveyNodes(ctx, store.GetClient()); err != nil {
 		return recovery, err
+	}
+	if errors.Is(recovery.survey.err, adminclient.ErrAccessDenied) { // Those machines are not silent.
+		return recovery, recovery.survey.err
 	}
 	recovery.IsNeeded, recovery.IsForked, recovery.document = true, hasLeader, recovery.survey.client.GetDocument().Clone()
 	for _, node := range slices.Concat(recovery.survey.client.GetCluster().Nodes, recovery.document.Group.Nodes) {
@@ -47,10 +52,13 @@ func PlanGroupRecovery(ctx context.Context, store *adminclient.DocumentStore) (r
 	}
 	switch {
 	case !store.GetClient().GetCluster().IsSecured():
+	case users != nil:
+		users.AdvanceRevision()
+		recovery.document.Users = string(users.Format())
 	case recovery.IsForked:
 		err = recovery.mergeUsers(fork.Others)
 	default:
-		err = recovery.selectUsers(ctx)
+		err = recovery.selectUsers()
 	}
 	return recovery, err
 }

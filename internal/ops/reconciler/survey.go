@@ -9,7 +9,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
@@ -63,12 +62,7 @@ func (s survey) isRunning(machine string) bool {
 	return false
 }
 
-// startEpoch takes the operator's users if they are newer. Each user command writes that file, so it has the changes that only lost machines held.
 func (s survey) startEpoch(document *configuration.Document) (*configuration.Document, error) {
-	if own := s.readOwnUsers(); own != nil && s.client.GetCluster().IsSecured() && security.SelectUsers(own, document.Users) == own {
-		document = document.Clone()
-		document.Users = string(own.Format())
-	}
 	return document.StartEpoch(configuration.Recovery{Layouts: s.listLayouts(), IsRunning: s.isRunning, Now: time.Now(), Random: rand.Uint64()})
 }
 

@@ -36,12 +36,8 @@ func (s *supervisor) openGuard(ctx context.Context, cluster *topology.Cluster, n
 		return nil, err
 	}
 	logger := s.Logger.With("machine", node.Machine)
-	cache := s.Directory.GetDocumentCache()
-	if !cache.Exists() {
-		cache.EnforceUnconfirmedMark(ctx, store)
-	}
-	cache.EnforceMinimumUsersRevision(ctx, store)
-	cache.ShareUsers(ctx, store, logger)
+	s.followUsers(ctx, store)
+	store.ReloadFiles(logger)
 	go store.WatchFiles(ctx, logger, func() {})
 	auditHandler := slog.NewTextHandler(auditWriter(s.Directory.joinPath(logDirectoryName)), nil)
 	return httpguard.New(store, slog.New(slog.NewMultiHandler(logger.Handler(), auditHandler))), nil

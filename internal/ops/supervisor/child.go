@@ -137,7 +137,7 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
 	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID), identityfile.DirectoryVariable+"="+s.IdentityDirectory, s.Directory.formatCacheVariable())
-	command.Env = append(command.Env, s.Directory.formatServiceVariable(node.Machine))
+	command.Env = append(command.Env, s.Directory.formatServiceVariable(node.Machine), s.formatConfirmationVariable())
 	command.ExtraFiles = []*os.File{s.lock}
 	if s.counterFile != nil {
 		affinity.PassCounterFile(command, s.counterFile)

@@ -175,7 +175,6 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	document = document.KeepWithdrawals(s.document.Load())
 	cluster, err := document.ApplyToCluster(previous)
 	if err == nil {
-		s.recordUsersRevision(document)
 		err = s.Directory.GetDocumentCache().SaveDocument(document)
 	}
 	if err == nil && (!hasEqualLayouts(document, s.document.Load()) || len(cluster.Machines) != len(previous.Machines)) {
@@ -193,10 +192,7 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 			s.gateways.requestUpdate(name)
 		}
 	}
-	select {
-	case s.deliveryRequests <- struct{}{}:
-	default:
-	}
+	s.publishUsers()
 	return os.RemoveAll(s.Directory.GetMembersFile())
 }
 
@@ -217,5 +213,6 @@ func hasEqualLayouts(document, previous *configuration.Document) bool {
 // discardDocument runs when the machine takes another incarnation.
 func (s *supervisor) discardDocument() error {
 	s.document.Store(nil)
+	s.publishUsers()
 	return os.RemoveAll(string(s.Directory.GetDocumentCache()))
 }

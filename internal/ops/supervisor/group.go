@@ -107,7 +107,7 @@ func (s *nodeSet) updateReconciler(ctx context.Context, machineName string) erro
 // adoptLocalCluster gives the cluster of RunLocal a configuration group. The shards serve without one, so a failure is only logged.
 func (s *supervisor) adoptLocalCluster(ctx context.Context) {
 	const timeout = 30 * time.Second
-	if s.document.Load().GetRevision().Index > 0 || !reconciler.IsAdoptionAutomatic() {
+	if s.document.Load().GetRevision().Index > 0 && (s.document.Load().Users != "" || !s.cluster.Load().IsSecured()) || !reconciler.IsAdoptionAutomatic() {
 		return
 	}
 	attemptContext, cancel := context.WithTimeout(ctx, timeout)
@@ -115,7 +115,10 @@ func (s *supervisor) adoptLocalCluster(ctx context.Context) {
 	// No command can have a delayed step, because all nodes have just started.
 	options := reconciler.AdoptionOptions{IsNewCluster: true, OnOffered: s.requestPoll}
 	if err := adminclient.RetryUntilSuccess(attemptContext, func() error {
-		_, err := reconciler.AdoptCluster(attemptContext, s.getClient(s.client), options)
+		store, err := reconciler.AdoptCluster(attemptContext, s.getClient(s.client), options)
+		if err == nil {
+			err = store.EstablishUsers(attemptContext)
+		}
 		if errors.Is(err, reconciler.ErrUnsupervised) {
 			return adminclient.MarkPermanent(err)
 		}

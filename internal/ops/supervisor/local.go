@@ -68,7 +68,9 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 		if err := s.waitUntilServing(ctx); err != nil {
 			return err
 		}
-		s.adoptLocalCluster(ctx)
+		if s.adoptLocalCluster(ctx); cluster.IsSecured() && s.document.Load().ParseUsers() != nil {
+			clock.PollUntil(ctx, holdPollInterval, holdPollInterval, s.areUsersConfirmed.Load)
+		}
 		return context.Cause(ctx)
 	})
 }

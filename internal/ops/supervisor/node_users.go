@@ -30,10 +30,10 @@ func listsNode(document *configuration.Document, node *topology.Node) bool {
 // findLowestUsersRevision returns adminapi.MachineStatus.UsersRevision. A removed node gets no later users, and authenticates until it exits.
 func (s *supervisor) findLowestUsersRevision() uint64 {
 	stored := s.document.Load()
-	lowest := stored.GetUsersRevision()
+	lowest := stored.ParseUsers().GetRevision()
 	for node, last := range s.listingDocuments.Range {
 		if lowest > 0 && !listsNode(stored, node.(*topology.Node)) {
-			lowest = min(lowest, last.(*configuration.Document).GetUsersRevision())
+			lowest = min(lowest, last.(*configuration.Document).ParseUsers().GetRevision())
 		}
 	}
 	return lowest

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -53,6 +54,9 @@ type supervisor struct {
 	cluster atomic.Pointer[topology.Cluster]
 	// document is nil in a cluster without a configuration group.
 	document atomic.Pointer[configuration.Document]
+	// areUsersConfirmed is set by confirmUsers. Read it before document.
+	areUsersConfirmed atomic.Bool
+	monitorUsers      monitorUsers
 	// groupLeaderTime is when a node of the configuration group last reported a leader, or nil.
 	groupLeaderTime atomic.Pointer[time.Time]
 	// These wake deliverDocuments and followMembers.
@@ -120,9 +124,6 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 			return err
 		}
 	}
-	if err := s.markUsersUnconfirmed(ctx); err != nil {
-		return err
-	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
 }
 
@@ -137,7 +138,10 @@ func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
 	}
 	options.Directory = Directory(path)
 	lock, err := options.Directory.acquireLock(ctx)
-	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}, deliveryRequests: make(chan struct{}, 1), pollRequests: make(chan struct{}, 1)}, err
+	return &supervisor{
+		Options: options, lock: lock, monitors: monitorSet{}, monitorUsers: monitorUsers{stores: map[*security.Store]bool{}},
+		deliveryRequests: make(chan struct{}, 1), pollRequests: make(chan struct{}, 1),
+	}, err
 }
 
 // runNodes returns after every process has exited. finishStartup runs once all nodes respond.
@@ -170,7 +174,6 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return nil
 	})
 	group.Go(func() error {
-		s.resolveMinimumUsersRevision(groupContext, document != nil) // The mark stays while the minimum is unknown.
 		s.confirmUsers(groupContext)
 		return nil
 	})

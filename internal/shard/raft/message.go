@@ -10,7 +10,9 @@ const (
 	OldestProtocolVersion ProtocolVersion = 5
 	// TaggedProtocolVersion is the first version whose hellos and messages end with tagged fields.
 	TaggedProtocolVersion ProtocolVersion = 6
-	NewestProtocolVersion                 = TaggedProtocolVersion
+	// UsersProtocolVersion is the first version in which the peers of a secured shard state their users.
+	UsersProtocolVersion  ProtocolVersion = 7
+	NewestProtocolVersion                 = UsersProtocolVersion
 )
 
 // MessageType says which payload a Message has.

@@ -2,6 +2,7 @@
 package securitytest
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -31,12 +32,17 @@ func RenewCertificates(t testing.TB, directory security.Directory, clusterID str
 	}
 }
 
-// OpenStore loads the files of the named machine.
+// OpenStore loads the files of the named machine, and admits the users of the users file.
 func OpenStore(t testing.TB, directory security.Directory, clusterID, machineName string) *security.Store {
 	t.Helper()
 	store, err := security.OpenStore(directory, clusterID, security.Machine{Name: machineName, Host: Host})
+	if err == nil {
+		err = store.FollowUsersFile()
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	store.ConfirmUsers()
+	store.ReloadFiles(slog.New(slog.DiscardHandler))
 	return store
 }

@@ -8,27 +8,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-// usersSurvey holds the newest of what some nodes know.
-type usersSurvey struct {
-	client *Client
-	// users is nil unless a command has shared some.
-	users           *security.Users
-	respondingNodes []topology.Node
-}
-
-func (s *usersSurvey) observeUsers(content string) {
-	if users := security.SelectUsers(nil, content); users.GetRevision() > s.users.GetRevision() {
-		s.users = users
-	}
-}
 
 // selectMachineNodes returns a random node of each machine.
 func (c *Client) selectMachineNodes() (selected []topology.Node) {
@@ -41,7 +26,7 @@ func (c *Client) selectMachineNodes() (selected []topology.Node) {
 }
 
 // IsUnadopted reports whether the machines of a shard's majority respond, and no responding node has a document of this cluster.
-// Its users then change only through the files. It asks one random node of each machine, so the caller must repeat it.
+// It asks one random node of each machine, so the caller must repeat it.
 func (c *Client) IsUnadopted(ctx context.Context) bool {
 	survey := c.surveyAdoption(ctx, c.selectMachineNodes())
 	return !survey.hasDocument && c.holdsAnyMajority(survey.respondingNodes)
@@ -96,45 +81,52 @@ func holdsMajority(nodes []topology.Node, layout topology.Layout) bool {
 	return len(voters) >= raft.ComputeQuorum(layout.CountVoters())
 }
 
-// surveyUsers requires a document. The result has known, which may be nil, unless that document or one of nodes has newer users.
-// The error names the nodes that have not responded.
-func (c *Client) surveyUsers(ctx context.Context, nodes []topology.Node, known *security.Users) (usersSurvey, error) {
-	var mutex sync.Mutex
-	survey := usersSurvey{client: c, users: known}
-	if known == nil {
-		survey.observeUsers(c.document.Users)
+// EstablishUsers follows the adoption of a cluster. If that is secured, it stores the users of the operator's file unless
+// the document has some, and waits until the responding nodes admit them.
+func (s *DocumentStore) EstablishUsers(ctx context.Context) error {
+	if !s.GetClient().cluster.IsSecured() {
+		return nil
 	}
-	path := fmt.Sprintf("%s?users=%d", adminapi.ConfigurationPath, survey.users.GetRevision())
-	err := ForEachNode(nodes, func(node topology.Node) error {
-		var response adminapi.ConfigurationResponse
-		var report ConfigurationReport
-		err := c.sendQuery(ctx, node, path, &response)
-		if err == nil && (response.Incarnation == nil || *response.Incarnation != c.cluster.Incarnation) {
-			return errors.New("the node is empty, or has another incarnation")
-		} else if err == nil && c.document.Revision.IsBefore(response.Revision) {
-			report, err = c.FetchNewerDocument(ctx, node, c.document.Revision)
+	if s.GetClient().document.Users == "" {
+		if _, _, err := s.GetClient().EditUsers(ctx, func(*security.Users) error { return nil }); err != nil {
+			return fmt.Errorf("the cluster admits nobody until leasekv adopt runs on a host with users.toml: %w", err)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		survey.observeUsers(response.Users)
-		if document := report.Document; survey.client.document.Revision.IsBefore(document.GetRevision()) {
-			survey.observeUsers(document.Users) // A node of release 0.4.0 sends no others.
-			survey.client, err = survey.client.WithDocument(document)
-		}
-		if err == nil {
-			survey.respondingNodes = append(survey.respondingNodes, node)
-		}
-		return err
+	}
+	client := s.GetClient()
+	return ForEachNode(client.cluster.Nodes, func(node topology.Node) error {
+		return RetryUntilSuccess(ctx, func() error {
+			if status, _ := client.GetSecurityStatus(ctx, node); status.AreUsersUnconfirmed { // A silent node confirms them at its return.
+				return ErrUsersUnconfirmed
+			}
+			return nil
+		})
 	})
-	return survey, err
 }
 
-// FetchSharedUsers requires a document. It returns the newest users of that and of the responding machines, or nil
-// if no command has shared any. A machine's are newer than the document's after an offline edit.
-func (c *Client) FetchSharedUsers(ctx context.Context) (*security.Users, error) {
-	survey, err := c.surveyUsers(ctx, c.selectMachineNodes(), nil)
-	if len(survey.respondingNodes) > 0 {
-		err = nil
+// CheckUsersAreStored returns an error if a node admits other users than those of the document, as one of release 0.5.0 does
+// before an adoption or after an offline edit. A new process would silently replace them.
+func (c *Client) CheckUsersAreStored(ctx context.Context) error {
+	if !c.cluster.IsSecured() {
+		return nil
 	}
-	return survey.users, err
+	digest := c.document.ParseUsers().ComputeDigest()
+	return ForEachNode(c.selectMachineNodes(), func(node topology.Node) error {
+		status, _ := c.GetStatus(ctx, node) // The caller reports a silent node.
+		if status.Security == nil || status.Security.Users == digest || !status.Configuration.HasCache || status.Security.AreUsersUnconfirmed ||
+			status.Replica.SupportedFeatureVersion > raft.FeatureVersionCorrections {
+			return nil
+		}
+		return errors.New("it admits the users of its users.toml, but this release admits only those of the configuration group: " +
+			"with release 0.5.0 and the current users.toml, run leasekv adopt, and then leasekv user set-role NAME admin for an admin")
+	})
+}
+
+// CheckUsersAdmitted returns an error if the leader of a shard admits no user. Only the operator's certificate gets such a status.
+func (s ClusterStatus) CheckUsersAdmitted() error {
+	for _, shard := range s.Shards {
+		if leader := shard.FindLeaderMember(); leader != nil && leader.Status.Security != nil && leader.Status.Security.AreUsersUnconfirmed {
+			return fmt.Errorf("machine %s admits no user, because it has no confirmed configuration document with users: if no machine has one, run leasekv adopt", leader.Machine)
+		}
+	}
+	return nil
 }
