@@ -14,7 +14,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
@@ -47,7 +46,7 @@ func (m securedMonitor) fetchPath(path, user, secret string) (statusCode int, bo
 // addReader creates a read-only user, and returns its secret once the monitor accepts it.
 func (m securedMonitor) addReader(user string) string {
 	directory := adminapi.GetSecurityDirectory(m.cluster.Topology)
-	require.NoError(m.t, directory.AddUser(user, security.RoleReadOnly))
+	testcluster.RequireSuccess(m.t, "user", "add", user, "read-only", "--data-dir", string(m.cluster.Directory))
 	data, err := os.ReadFile(directory.GetSecretFile(user))
 	require.NoError(m.t, err)
 	secret := strings.TrimSpace(string(data))
