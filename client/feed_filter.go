@@ -84,10 +84,6 @@ func (f feedFilter) filterBatch(batch FeedBatch) FeedBatch {
 	return batch
 }
 
-func computeUnion(a, b slot.Set) slot.Set {
-	return slot.NewFullSet().ComputeDifference(slot.NewFullSet().ComputeDifference(a).ComputeDifference(b))
-}
-
 // shardEvent is a slot event after the cursor of start.
 type shardEvent struct {
 	slotEvent
@@ -126,7 +122,7 @@ func (t slotTrace) revertEvent(event shardEvent) {
 		t.movedSlots[event.moveID] = slots.ComputeIntersection(event.slots)
 	}
 	if *slots = slots.ComputeDifference(event.slots); event.command == "slots-out" {
-		*slots = computeUnion(*slots, t.movedSlots[event.moveID])
+		*slots = slots.ComputeUnion(t.movedSlots[event.moveID])
 	}
 }
 
@@ -162,7 +158,7 @@ func (starts feedStarts) computeFilters() error {
 		start.addHistory(start.cursor)
 		for other, slots := range trimmedSlots {
 			if other != shard && !start.isFixed() {
-				trace.slots[shard] = computeUnion(trace.slots[shard], slots.ComputeDifference(start.servedSlots))
+				trace.slots[shard] = trace.slots[shard].ComputeUnion(slots.ComputeDifference(start.servedSlots))
 			}
 		}
 		addRule(start, start.scanCursor)

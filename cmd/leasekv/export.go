@@ -22,8 +22,7 @@ func newExportCommand() *cobra.Command {
 		Long: `Write the keys, values, balances and expiry times of a running cluster to a new CSV file, which leasekv import reads.
 The open holds go to a second file, such as limits.holds.csv beside limits.csv.
 
-Each shard is exported as of one log index. FILE appears once it is complete and verified.
-After an interruption, --resume keeps the shards that FILE.partial already holds.
+All shards are exported as of one commit timestamp. FILE appears once it is complete and verified.
 With --archive and --time, it exports the state at that time, and needs no cluster.
 An import does not recreate holds or request IDs: use leasekv backup to keep them.`,
 		Example: "  leasekv export --config cluster.toml --output limits.csv",
@@ -60,8 +59,7 @@ An import does not recreate holds or request IDs: use leasekv backup to keep the
 	}
 	flags.registerCopyFlags(command)
 	command.Flags().StringVar(&outputFile, "output", "", "new CSV `FILE`")
-	command.Flags().BoolVar(&options.Resumes, "resume", false, "keep the shards of an interrupted export, which lack later writes")
-	archived.registerTimeFlags(command, "resume", "config", "data-dir", "seeds")
+	archived.registerTimeFlags(command, "config", "data-dir", "seeds")
 	markFlagsRequired(command, "output")
 	return command
 }

@@ -85,7 +85,7 @@ func TestImportStopsAtTheMemoryLimit(t *testing.T) {
 	f.requireImportFailure("OOM", f.writeFile("cards.csv", formatRows(largeKeyCount)))
 }
 
-func TestKilledExportResumesAndIsImportedExactly(t *testing.T) {
+func TestKilledExportIsRepeatedAndImportedExactly(t *testing.T) {
 	source, target := startFixture(t, testcluster.Options{UsesTLS: true}), startFixture(t, testcluster.Options{})
 	expected := listBinaryValues()
 	for key, value := range expected {
@@ -101,16 +101,14 @@ func TestKilledExportResumesAndIsImportedExactly(t *testing.T) {
 	require.NoError(t, source.Faults.PauseNodes(stopped))
 	process := testcluster.StartCommand(t, export...)
 	testcluster.WaitUntil(t, func() error {
-		_, err := os.Stat(path + ".partial/shard-00000.json")
+		_, err := os.Stat(path + ".partial/shard-00000.lkv")
 		return err
 	})
 	require.Contains(t, testcluster.RequireFailure(t, export...), "another export")
 	process.Kill()
 	require.NoFileExists(t, path)
-	// The second run can succeed only with the first one's copy of shard 0.
-	require.NoError(t, source.Faults.KillAndHold(t.Context(), source.Topology.GetShardNodes(0)))
 	require.NoError(t, source.Faults.ResumeNodes(stopped))
-	require.Contains(t, testcluster.RequireSuccess(t, append(export, "--resume")...), fmt.Sprintf("verified %d keys", len(expected)))
+	require.Contains(t, testcluster.RequireSuccess(t, export...), fmt.Sprintf("verified %d keys", len(expected)))
 	require.NoDirExists(t, path+".partial")
 	require.Contains(t, testcluster.RequireFailure(t, export...), "already exists")
 

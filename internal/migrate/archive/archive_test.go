@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -121,7 +122,7 @@ func TestFormatVersion1IsRestored(t *testing.T) {
 	require.Equal(t, "2027-01-09T13:06:40.007Z", selection.CompleteTime.String())
 	actual := map[string]string{}
 	for shard := range testShardCount {
-		require.NoError(t, selection.VisitPart(h.ctx, shard, func(record kv.Record) error {
+		require.NoError(t, visitPartRecords(h.ctx, selection, shard, func(record kv.Record) error {
 			if record.Kind == kv.RecordKey {
 				actual[string(record.Key)] = string(record.Value)
 			}
@@ -320,4 +321,16 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	m.Run()
+}
+
+// visitPartRecords visits the header, the trailer and the current records of a part.
+func visitPartRecords(ctx context.Context, selection *Selection, partIndex int, visit func(kv.Record) error) error {
+	return selection.VisitChunks(ctx, partIndex, func(chunk []byte) error {
+		return kv.DecodeSnapshotChunk(chunk, func(record kv.Record) error {
+			if record.Kind != kv.RecordHeader && record.Kind != kv.RecordTrailer && !selection.GetSlots(partIndex).Contains(record.GetSlot()) {
+				return nil
+			}
+			return visit(record)
+		})
+	})
 }

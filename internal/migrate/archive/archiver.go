@@ -266,7 +266,7 @@ func (a *Archiver) copyBase(ctx context.Context, id baseID) error {
 	if err != nil {
 		return err
 	}
-	if id.time = getCurrentTime(); copied.Origin != a.Source.Origin {
+	if id.time = computeBaseTime(getCurrentTime(), copied.Timestamp); copied.Origin != a.Source.Origin {
 		return fmt.Errorf("the shard has incarnation %v, but the archive is of %v: %w", copied.Origin, a.Source, errOtherIncarnation)
 	}
 	document, err := backup.FetchConfiguration(ctx, options)

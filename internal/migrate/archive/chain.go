@@ -145,12 +145,12 @@ func (x *chainIndex) followBase(b *base, slots slot.Set) []lineage {
 	}
 	switch c, cursor := x.chains[b.shard][index], b.header.cursor; {
 	// The shard may have begun another history during the copy, which ends the chain.
-	case countRecords(c.end) < countRecords(cursor) || cursor != kv.FeedBeginning && c.end.History != cursor.History:
+	case c.end.CountRecords() < cursor.CountRecords() || cursor != kv.FeedBeginning && c.end.History != cursor.History:
 		l.hasEnded, l.err = c.hasEnded, c.err
-	case countRecords(c.start) > countRecords(cursor):
+	case c.start.CountRecords() > cursor.CountRecords():
 		l.hasEnded = true
 	default:
-		return x.followSpan(l, span{chain: c, first: countRecords(cursor) + 1})
+		return x.followSpan(l, span{chain: c, first: cursor.CountRecords() + 1})
 	}
 	return []lineage{l}
 }

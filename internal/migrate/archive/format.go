@@ -80,7 +80,7 @@ type section struct {
 	// chainID is drawn whenever the writer begins at the end of a feed. A chain has no gap, and one history.
 	chainID    uint64
 	start, end kv.FeedID
-	// Every write that was acknowledged before completeTime, by the writer's clock, precedes end.
+	// Every write that was acknowledged before completeTime precedes end, and timeBoundary puts every later record after that time.
 	completeTime Time
 	size         int
 	// records is the part of the payload, if that was decoded.
@@ -98,6 +98,8 @@ type section struct {
 	replyTime Time
 	// absentTime is completeTime for a shard that is starting or retired. Only the lag uses it, because any node may say so, even an outdated one.
 	absentTime Time
+	// timestamp is the last resolved one. It is not stored.
+	timestamp kv.Timestamp
 }
 
 type slotEvent struct {
@@ -166,19 +168,11 @@ func (h *header) checkSource(expected Source) error {
 	return nil
 }
 
-// countRecords returns the number of records of a feed up to cursor.
-func countRecords(cursor kv.FeedID) uint64 {
-	if cursor == kv.FeedBeginning {
-		return 0
-	}
-	return cursor.Number
-}
-
 // visitRecords decodes s.records. The argument of visit is valid only during the call.
 func (s *section) visitRecords(visit func(*kv.FeedRecord) error) error {
 	var record kv.FeedRecord
 	reader := wire.NewReader(s.records)
-	for number := countRecords(s.start); number < countRecords(s.end); number++ {
+	for number := s.start.CountRecords(); number < s.end.CountRecords(); number++ {
 		if err := record.DecodeRecord(kv.FeedID{History: s.end.History, Number: number + 1}, reader.ReadBytes()); err != nil {
 			return fmt.Errorf("feed record %v: %w", record.ID, err)
 		}

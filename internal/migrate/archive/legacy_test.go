@@ -39,7 +39,7 @@ func TestMoveInAnArchiveOfRelease040IsFollowed(t *testing.T) {
 		defer selection.Close()
 		var actual []string
 		for index := range selection.CountParts() {
-			require.NoError(t, selection.VisitPart(h.ctx, index, func(record kv.Record) error {
+			require.NoError(t, visitPartRecords(h.ctx, selection, index, func(record kv.Record) error {
 				if record.Kind == kv.RecordKey {
 					actual = append(actual, string(record.Key)+"="+string(record.Value))
 				}

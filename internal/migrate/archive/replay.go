@@ -142,26 +142,20 @@ func (s *Selection) WriteBackup(ctx context.Context, directory string, concurren
 	return assembled, nil
 }
 
-// GetStateTime returns the wall time of the records of VisitPart.
+// GetStateTime returns the wall time of the records of VisitChunks.
 func (s *Selection) GetStateTime(partIndex int) time.Time {
 	return time.UnixMilli(int64(s.getStateTime(partIndex)))
 }
 
-// VisitPart visits a snapshot of a part at the end of the interval.
-func (s *Selection) VisitPart(ctx context.Context, partIndex int, visit func(kv.Record) error) error {
+// GetSlots returns the slots whose records in VisitChunks are current.
+func (s *Selection) GetSlots(partIndex int) slot.Set { return s.parts[partIndex].slots }
+
+// VisitChunks visits a snapshot of a part at the end of the interval.
+func (s *Selection) VisitChunks(ctx context.Context, partIndex int, visit func(chunk []byte) error) error {
 	state := kv.NewState()
 	defer state.Close()
-	visit = backup.FilterSlots(s.parts[partIndex].slots, visit)
-	err := s.replayPart(ctx, partIndex, state)
-	if err != nil {
+	if err := s.replayPart(ctx, partIndex, state); err != nil {
 		return err
 	}
-	snapshot := state.BeginSnapshot()
-	defer snapshot.Close()
-	var chunk []byte
-	for isLast := false; !isLast && err == nil; {
-		chunk, isLast = snapshot.AppendChunk(chunk[:0])
-		err = cmp.Or(context.Cause(ctx), kv.DecodeSnapshotChunk(chunk, visit))
-	}
-	return err
+	return backup.VisitStateChunks(ctx, state, visit)
 }

@@ -38,7 +38,7 @@ func (s *spool) visitRecords(ctx context.Context, first, last uint64, visit func
 	}
 	var buffer []byte
 	for _, spooled := range s.sections[sort.Search(len(s.sections), func(index int) bool { return s.sections[index].end.Number >= first }):] {
-		if last != 0 && countRecords(spooled.start) >= last || ctx.Err() != nil {
+		if last != 0 && spooled.start.CountRecords() >= last || ctx.Err() != nil {
 			break
 		}
 		buffer = slices.Grow(buffer[:0], spooled.size)[:spooled.size]

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/changereader"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -119,7 +119,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 		w.pending[stored.shard] = stored.newSuccessor()
 		if id, hasBase := w.lastBases[stored.shard]; hasBase {
 			if h, err := w.getBaseHeader(ctx, id); err == nil && h.describesMoves {
-				w.baseCounts[stored.shard] = countRecords(h.cursor)
+				w.baseCounts[stored.shard] = h.cursor.CountRecords()
 			} else {
 				delete(w.lastBases, stored.shard) // A new base is due.
 			}
@@ -132,7 +132,7 @@ func (a *Archive) openWriter(ctx context.Context, source Source) (*writer, error
 func (s *section) newSuccessor() *section {
 	return &section{
 		shard: s.shard, chainID: s.chainID, start: s.end, end: s.end, completeTime: s.completeTime,
-		absentTime: s.absentTime, arrivalNumber: s.arrivalNumber, epochKey: s.epochKey,
+		absentTime: s.absentTime, arrivalNumber: s.arrivalNumber, epochKey: s.epochKey, timestamp: s.timestamp,
 	}
 }
 
@@ -230,7 +230,7 @@ func (w *writer) addBatch(batch client.FeedBatch) error {
 	case batch.Raw.IsAbsent:
 		pending.absentTime = Time(batch.CompleteTime.UnixMilli())
 	default:
-		pending.completeTime = Time(batch.CompleteTime.UnixMilli())
+		pending.updateCompleteTime(Time(batch.CompleteTime.UnixMilli()), kv.Timestamp(batch.Raw.Timestamp))
 		if batch.Raw.EpochKey != 0 { // The log time of a shard without writes is 0, which would stand for a read of release 0.4.0.
 			pending.logTime, pending.replyTime = raft.LogTime(max(batch.Raw.LogTime, 1)), Time(batch.Raw.ReplyTime.UnixMilli())
 		}
@@ -251,15 +251,13 @@ func findSlotEvents(entries []client.FeedEntry, firstNumber uint64) (found secti
 
 // addEvent ignores a record that changes no slots.
 func (s *section) addEvent(record *kv.FeedRecord) error {
-	change := &record.Changes[0]
-	if change.Op == kv.OpSlotsIn || change.Op == kv.OpSlotsReset {
+	event, isEvent, err := record.DecodeEvent()
+	if isEvent && event.Kind != changereader.SlotsOut {
 		s.arrivalNumber = record.ID.Number
 	}
-	if change.Op != kv.OpSlotsOut && change.Op != kv.OpSlotsIn {
-		return nil
+	if isEvent && event.Kind != changereader.SlotsReset {
+		s.events = append(s.events, slotEvent{record.ID.Number, record.Changes[0].Op, kv.MoveID(event.MoveID), event.Slots})
 	}
-	slots, err := slot.ParseSet(string(bytes.Join(change.Keys, nil)))
-	s.events = append(s.events, slotEvent{record.ID.Number, change.Op, kv.MoveID(change.Amount), slots})
 	return err
 }
 

@@ -77,6 +77,6 @@ func (w *writer) storeBase(ctx context.Context, id baseID, copied backup.ShardCo
 	if err := w.Store.CreateObject(ctx, h.name, input, -1); err != nil {
 		return err
 	}
-	w.recordBase(id, countRecords(h.cursor))
+	w.recordBase(id, h.cursor.CountRecords())
 	return nil
 }

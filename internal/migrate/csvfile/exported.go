@@ -1,7 +1,7 @@
 package csvfile
 
 import (
-	"context"
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -53,17 +53,18 @@ func FormatRow(record migrate.Record, balance *kv.Balance) []string {
 	return append(fields, expiry, encoding, computeChecksum(checksumPrefix, fields[0], fields[1], fields[2], fields[4], encoding, expiry))
 }
 
-// CountExportedRows verifies each row of the export at path.
-func CountExportedRows(ctx context.Context, path string) (rowCount int64, err error) {
-	file, err := Open(path, Options{ReleasesHolds: true})
-	if err != nil {
+// CountExportedRows verifies consecutive rows of FormatRow as an import does.
+func CountExportedRows(rows []byte) (rowCount int64, err error) {
+	file := &File{options: Options{ReleasesHolds: true}, acceptsOverflow: true}
+	if file.layout, err = findLayout([]byte(ExportHeader), file.options); err != nil {
 		return 0, err
 	}
-	defer file.Close()
-	file.acceptsOverflow = true
-	err = file.forEachRecord(ctx, 0, nil, func(migrate.Record) error {
-		rowCount++
-		return nil
+	err = forEachRow(bytes.NewReader(rows), file.layout.delimiter, func(fields []string, line int) error {
+		if rowCount++; slices.ContainsFunc(fields, func(field string) bool { return !isDecoded(field) }) {
+			return errEncoding
+		}
+		_, err := file.parseRow(fields, line, nil)
+		return err
 	})
 	return rowCount, err
 }

@@ -48,7 +48,7 @@ func TestExtremeRowsAreReadBack(t *testing.T) {
 		FormatRow(migrate.Record{Key: "a", Value: "date;id;amount;currency"}, nil),
 		FormatRow(migrate.Record{Key: "a", Value: "-9223372036854775807"}, &kv.Balance{Limit: 1, Available: -math.MaxInt64}),
 	} {
-		rowCount, err := CountExportedRows(t.Context(), writeFile(t, formatExport(t, row)))
+		rowCount, err := CountExportedRows([]byte(strings.TrimPrefix(formatExport(t, row), ExportHeader)))
 		require.NoError(t, err, row)
 		require.EqualValues(t, 1, rowCount)
 	}

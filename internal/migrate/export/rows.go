@@ -1,11 +1,15 @@
 package export
 
 import (
+	"bytes"
+	"context"
 	"encoding/csv"
 	"errors"
 	"hash/maphash"
-	"io"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/migrate"
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
@@ -13,75 +17,140 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// rowWriter turns the records of one snapshot into rows.
-type rowWriter struct {
-	keyRows, holdRows *csv.Writer
-	part              *Summary
-	// getSnapshotTime must not return a time before the snapshot, so that no key expires early.
-	getSnapshotTime func() time.Time
+// partWriter turns the chunks of one snapshot into rows, in parallel (journal/cuts.md).
+type partWriter struct {
+	snapshotPart
+	files *outputFiles
 	// logStartTime is the wall time of log time 0.
 	logStartTime time.Time
+
 	// generations holds the balances with open holds, by the hash of their keys. Keys precede holds in a snapshot.
 	generations map[uint64]kv.Generation
 	seed        maphash.Seed
+	mutex       sync.Mutex
 }
 
-func newRowWriter(keyOutput, holdOutput io.Writer, part *Summary) *rowWriter {
-	return &rowWriter{
-		keyRows: csv.NewWriter(keyOutput), holdRows: csv.NewWriter(holdOutput), part: part,
-		generations: map[uint64]kv.Generation{}, seed: maphash.MakeSeed(),
+// writePart takes an element of workers for each chunk in progress.
+func writePart(ctx context.Context, part snapshotPart, files *outputFiles, workers chan struct{}) error {
+	if len(part.slots) == 0 {
+		return nil
 	}
+	w := &partWriter{snapshotPart: part, files: files, generations: map[uint64]kv.Generation{}, seed: maphash.MakeSeed()}
+	group, groupCtx := errgroup.WithContext(ctx)
+	var previousKeys chan struct{}
+	err := part.visitChunks(groupCtx, func(chunk []byte) error {
+		if previousKeys == nil {
+			previousKeys = make(chan struct{})
+			close(previousKeys)
+			if err := kv.DecodeSnapshotChunk(chunk, w.readHeader); err != nil {
+				return err
+			}
+		}
+		workers <- struct{}{}
+		earlierKeys, ownKeys, chunk := previousKeys, make(chan struct{}), bytes.Clone(chunk)
+		previousKeys = ownKeys
+		group.Go(func() error {
+			defer func() { <-workers }()
+			return w.writeChunk(chunk, earlierKeys, ownKeys)
+		})
+		return nil
+	})
+	if chunkErr := group.Wait(); chunkErr != nil {
+		return chunkErr
+	}
+	return err
 }
 
-func (w *rowWriter) writeRecord(stored kv.Record) error {
-	switch stored.Kind {
-	case kv.RecordHeader:
-		w.logStartTime = w.getSnapshotTime().Add(-time.Duration(stored.Time))
-	case kv.RecordKey:
-		return w.writeKey(&stored)
-	case kv.RecordHolds:
-		return w.writeHolds(&stored)
+func (w *partWriter) readHeader(record kv.Record) error {
+	if record.Kind == kv.RecordHeader {
+		w.logStartTime = w.findLogStartTime(record.Time)
 	}
 	return nil
 }
 
-func (w *rowWriter) convertTime(logTime raft.LogTime) time.Time {
+// rowBlock holds the rows of one chunk for one file.
+type rowBlock struct {
+	text bytes.Buffer
+	rows *csv.Writer
+	// itemCount is the number of keys or holds.
+	itemCount int64
+}
+
+func newRowBlock() *rowBlock {
+	block := &rowBlock{}
+	block.rows = csv.NewWriter(&block.text)
+	return block
+}
+
+// writeChunk closes ownKeys once generations has the keys of this chunk and of all earlier ones, as earlierKeys is for the previous chunk.
+func (w *partWriter) writeChunk(chunk []byte, earlierKeys <-chan struct{}, ownKeys chan<- struct{}) error {
+	keys, holds, generations := newRowBlock(), newRowBlock(), map[uint64]kv.Generation{}
+	var holdRecords []kv.Record
+	err := kv.DecodeSnapshotChunk(chunk, func(record kv.Record) error {
+		switch {
+		case record.Kind != kv.RecordKey && record.Kind != kv.RecordHolds || !w.slots.Contains(record.GetSlot()):
+			return nil
+		case record.Kind == kv.RecordHolds:
+			holdRecords = append(holdRecords, record)
+			return nil
+		}
+		return w.formatKey(&record, keys, generations)
+	})
+	w.addGenerations(generations)
+	if err == nil {
+		err = w.files.keys.writeBlock(keys)
+	}
+	<-earlierKeys
+	close(ownKeys)
+	for index := 0; index < len(holdRecords) && err == nil; index++ {
+		err = w.formatHolds(&holdRecords[index], holds)
+	}
+	if err != nil {
+		return err
+	}
+	return w.files.holds.writeBlock(holds)
+}
+
+func (w *partWriter) addGenerations(generations map[uint64]kv.Generation) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for hash, generation := range generations {
+		w.generations[hash] = generation
+	}
+}
+
+func (w *partWriter) convertTime(logTime raft.LogTime) time.Time {
 	if logTime == 0 {
 		return time.Time{}
 	}
 	return w.logStartTime.Add(time.Duration(logTime))
 }
 
-func (w *rowWriter) writeKey(stored *kv.Record) error {
-	w.part.KeyCount++
+func (w *partWriter) formatKey(stored *kv.Record, block *rowBlock, generations map[uint64]kv.Generation) error {
+	block.itemCount++
 	record := migrate.Record{Key: string(stored.Key), Value: string(stored.Value), ExpiryTime: w.convertTime(stored.Time)}
 	record.IsHash = stored.GetType() == kv.TypeHash
 	balance, isInteger := stored.GetBalance()
 	if !isInteger {
-		return w.keyRows.Write(csvfile.FormatRow(record, nil))
+		return block.rows.Write(csvfile.FormatRow(record, nil))
 	}
 	if balance.HoldCount > 0 {
-		w.generations[maphash.Bytes(w.seed, stored.Key)] = balance.Generation
+		generations[maphash.Bytes(w.seed, stored.Key)] = balance.Generation
 	}
-	return w.keyRows.Write(csvfile.FormatRow(record, &balance))
+	return block.rows.Write(csvfile.FormatRow(record, &balance))
 }
 
-func (w *rowWriter) writeHolds(stored *kv.Record) error {
+// formatHolds needs no mutex, because no later chunk has a key.
+func (w *partWriter) formatHolds(stored *kv.Record, block *rowBlock) error {
 	holds, err := stored.ListHolds()
 	for _, hold := range holds {
-		w.part.HoldCount++
+		block.itemCount++
 		for _, share := range hold.Shares {
 			if w.generations[maphash.Bytes(w.seed, share.Key)] != share.Generation {
 				share.Held = 0
 			}
-			err = errors.Join(err, w.holdRows.Write(csvfile.FormatHoldRow(&hold, &share, w.convertTime(hold.Deadline))))
+			err = errors.Join(err, block.rows.Write(csvfile.FormatHoldRow(&hold, &share, w.convertTime(hold.Deadline))))
 		}
 	}
 	return err
-}
-
-func (w *rowWriter) flushRows() error {
-	w.keyRows.Flush()
-	w.holdRows.Flush()
-	return errors.Join(w.keyRows.Error(), w.holdRows.Error())
 }

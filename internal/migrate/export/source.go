@@ -2,62 +2,64 @@ package export
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/migrate/archive"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// Source provides a snapshot of each shard.
-type Source struct {
-	clusterID string
-	// countShards never runs at the same time as writeShard.
-	countShards func(context.Context) int
-	// isLive is true if slots can move between the snapshots, and if a failed export keeps its finished shards.
-	isLive bool
-	// writeShard also sets the origin and the start time of rows.part.
-	writeShard func(ctx context.Context, shard int, temporaryPath string, rows *rowWriter) error
+// Source passes one state of a cluster to consume. It may keep shard files in directory.
+type Source func(ctx context.Context, directory string, consume func(clusterState) error) error
+
+// clusterState divides the slots among snapshots.
+type clusterState struct {
+	// startTime precedes every write that the state lacks.
+	startTime time.Time
+	parts     []snapshotPart
 }
 
-// NewClusterSource returns the present state of a running cluster.
+// snapshotPart is a snapshot of which only the records of slots count.
+type snapshotPart struct {
+	slots       slot.Set
+	visitChunks func(ctx context.Context, visit func(chunk []byte) error) error
+	// findLogStartTime takes the log time of the snapshot, and returns a wall time for log time 0 by which no key expires early.
+	findLogStartTime func(snapshotTime raft.LogTime) time.Time
+}
+
+// NewClusterSource returns a cut of a running cluster.
 func NewClusterSource(options backup.Options) Source {
-	source := Source{clusterID: options.Client.GetCluster().ID, isLive: true}
-	source.countShards = func(ctx context.Context) int {
+	return func(ctx context.Context, directory string, consume func(clusterState) error) error {
+		state := clusterState{startTime: time.Now()}
 		options.Client = backup.FindNewestDocument(ctx, options.Client)
-		return options.Client.GetCluster().ShardCount
+		cut, err := backup.TakeCut(ctx, options, directory)
+		if err != nil {
+			return err
+		}
+		defer cut.Close()
+		for shard := range cut.CountShards() {
+			state.parts = append(state.parts, snapshotPart{
+				slots:            cut.GetSlots(shard),
+				visitChunks:      func(ctx context.Context, visit func([]byte) error) error { return cut.VisitChunks(ctx, shard, visit) },
+				findLogStartTime: func(raft.LogTime) time.Time { return cut.GetLogStartTime(shard) },
+			})
+		}
+		return consume(state)
 	}
-	var reportedShards sync.Map
-	source.writeShard = func(ctx context.Context, shard int, temporaryPath string, rows *rowWriter) error {
-		rows.part.StartTime, rows.getSnapshotTime = time.Now(), time.Now
-		if cluster := options.Client.GetCluster(); shard >= cluster.ShardCount || cluster.IsShardStarting(shard) {
-			rows.part.Origin = cluster.Incarnation
-			return nil
-		}
-		hasRecords := false
-		copied, err := backup.VisitShard(ctx, options, shard, temporaryPath, func(record kv.Record) error {
-			hasRecords = true
-			return rows.writeRecord(record)
-		})
-		if err != nil && !hasRecords && ctx.Err() == nil && backup.IsShardEmptied(ctx, options.Client, shard) {
-			rows.part.Origin = options.Client.GetCluster().Incarnation
-			return nil // The next round finds its slots.
-		}
-		rows.part.Origin, rows.part.SlotRuns = copied.Origin, copied.SlotRuns
-		if _, isRepeated := reportedShards.LoadOrStore(shard, true); err == nil && !isRepeated {
-			options.OnShardCopied()
-		}
-		return err
-	}
-	return source
 }
 
 // NewArchiveSource returns an archived state.
 func NewArchiveSource(selection *archive.Selection) Source {
-	return Source{selection.ClusterID, func(context.Context) int { return selection.CountParts() }, false, func(ctx context.Context, index int, _ string, rows *rowWriter) error {
-		rows.part.StartTime, rows.part.Origin = time.UnixMilli(int64(selection.CompleteTime)), selection.Origin
-		rows.getSnapshotTime = func() time.Time { return selection.GetStateTime(index) }
-		return selection.VisitPart(ctx, index, rows.writeRecord)
-	}}
+	state := clusterState{startTime: time.UnixMilli(int64(selection.CompleteTime))}
+	for index := range selection.CountParts() {
+		state.parts = append(state.parts, snapshotPart{
+			slots: selection.GetSlots(index),
+			visitChunks: func(ctx context.Context, visit func([]byte) error) error {
+				return selection.VisitChunks(ctx, index, visit)
+			},
+			findLogStartTime: func(now raft.LogTime) time.Time { return selection.GetStateTime(index).Add(-time.Duration(now)) },
+		})
+	}
+	return func(_ context.Context, _ string, consume func(clusterState) error) error { return consume(state) }
 }

@@ -18,6 +18,7 @@ type SlotBackend interface {
 	ProposeMoveStep(ctx context.Context, step kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error)
 	RunMove(ctx context.Context, request adminapi.MoveRequest) (adminapi.MoveProgress, error)
 	FoundShard(ctx context.Context, request adminapi.FoundingRequest) error
+	ReadFeed(ctx context.Context, request adminapi.FeedRequest) (adminapi.FeedPage, error)
 	// HasMachine reports whether isMatch accepts the name of a machine of the node's shard.
 	HasMachine(isMatch func(name string) bool) bool
 }
@@ -26,6 +27,7 @@ func (h *handler) addSlotRoutes() {
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.SlotsPath, http.HandlerFunc(h.serveSlotReport))
 	h.routes.HandleFunc("POST "+adminapi.MoveStepPath, h.serveMoveStep)
 	h.routes.Handle("POST "+adminapi.MovePath, handleCall(h.Slots.RunMove))
+	h.routes.Handle("POST "+adminapi.FeedPath, handleCall(h.Slots.ReadFeed))
 	h.routes.Handle("POST "+adminapi.FoundingPath, HandleCommand(h.Slots.FoundShard))
 }
 

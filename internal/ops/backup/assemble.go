@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"os"
+	"sync"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -19,12 +21,16 @@ func AssembleBackup(ctx context.Context, directory string, manifest *Manifest, c
 	}
 	b, statesSlots := &Backup{Manifest: manifest, slotMap: slotMap, sections: make([]fileSection, len(manifest.Shards))}, manifest.statesSlots()
 	idleFiles := make(chan *os.File, len(manifest.Shards))
+	var mutex sync.Mutex
 	return b, runForShards(ctx, slot.ListShards(len(manifest.Shards)), concurrency, func(ctx context.Context, shard int) error {
 		state := kv.NewState()
 		defer state.Close()
 		if err := loadState(ctx, shard, state); err != nil {
 			return err
 		}
+		mutex.Lock()
+		manifest.CutTimestamp = max(manifest.CutTimestamp, state.GetTimestamp())
+		mutex.Unlock()
 		file, err := acquireFile(idleFiles, directory)
 		if err != nil {
 			return err
@@ -34,7 +40,7 @@ func AssembleBackup(ctx context.Context, directory string, manifest *Manifest, c
 		if b.sections[shard] = (fileSection{file, offset}); err != nil {
 			return err
 		}
-		return streamState(state, state.GetTime(), func(input io.Reader) (err error) {
+		return streamState(state, shardfile.Header{LogTime: state.GetTime()}, func(input io.Reader) (err error) {
 			summary, err := (&recordChecker{slots: slotMap.GetSlots(shard), skipsOtherSlots: statesSlots}).summarizeShard(ctx, io.TeeReader(input, file))
 			summary.Slots = manifest.Shards[shard].Slots
 			manifest.Shards[shard] = summary

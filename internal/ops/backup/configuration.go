@@ -33,7 +33,7 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) error 
 	}
 	document := store.GetClient().GetDocument().Clone()
 	document.Plans = nil
-	m.FormatVersion, m.Configuration = configurationFormatVersion, configuration.EncodeDocument(document)
+	m.FormatVersion, m.Configuration = max(m.FormatVersion, configurationFormatVersion), configuration.EncodeDocument(document)
 	return nil
 }
 

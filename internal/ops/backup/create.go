@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -45,8 +47,7 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 		return nil, err
 	}
 	defer marker.Close()
-	copier := clusterCopy{Options: options, directory: directory, manifest: manifest}
-	if err = copier.copyAllSlots(ctx); err == nil {
+	if err = manifest.addShards(ctx, options, directory); err == nil {
 		err = manifest.addConfiguration(ctx, options)
 	}
 	isConfigurationLost := errors.Is(err, ErrConfigurationLost)
@@ -54,11 +55,31 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 		err = publishManifest(marker, manifest)
 	}
 	if err != nil {
-		return nil, errors.Join(err, removeBackup(directory, len(manifest.Shards)))
+		return nil, errors.Join(err, removeBackup(directory))
 	} else if isConfigurationLost {
 		return manifest, ErrConfigurationLost
 	}
 	return manifest, nil
+}
+
+// addShards writes the shard files.
+func (m *Manifest) addShards(ctx context.Context, options Options, directory string) error {
+	cut, err := TakeCut(ctx, options, directory)
+	if err != nil {
+		return err
+	}
+	defer cut.Close()
+	m.Origin, m.CutTimestamp, m.Shards = cut.Origin, cut.Timestamp, make([]ShardSummary, cut.CountShards())
+	if m.CutTimestamp != 0 {
+		m.FormatVersion = cutFormatVersion
+	}
+	hasSlotTable := slices.ContainsFunc(cut.downloads, func(download shardDownload) bool { return download.hasSlotTable })
+	return runForShards(ctx, slot.ListShards(len(m.Shards)), options.Concurrency, func(ctx context.Context, shard int) (err error) {
+		if m.Shards[shard], err = cut.completeShardFile(ctx, shard); hasSlotTable {
+			m.Shards[shard].Slots = cut.GetSlots(shard).String()
+		}
+		return err
+	})
 }
 
 // claimDirectory creates the file that marks the backup as incomplete and excludes a second one.
@@ -105,15 +126,21 @@ func publishManifest(marker *os.File, manifest *Manifest) error {
 }
 
 // removeBackup removes the manifest first and the marker last.
-func removeBackup(directory string, shardCount int) error {
-	paths := []string{filepath.Join(directory, manifestName)}
-	for shard := range shardCount {
-		paths = append(paths, getShardPath(directory, shard))
+func removeBackup(directory string) error {
+	if err := os.RemoveAll(filepath.Join(directory, manifestName)); err != nil {
+		return err
 	}
-	for _, path := range append(paths, filepath.Join(directory, incompleteName)) {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := RemoveShardFiles(directory); err != nil {
+		return err
 	}
-	return nil
+	return os.RemoveAll(filepath.Join(directory, incompleteName))
+}
+
+// RemoveShardFiles removes what TakeCut has written to directory.
+func RemoveShardFiles(directory string) error {
+	names, err := fs.Glob(os.DirFS(directory), "shard-[0-9][0-9][0-9][0-9][0-9].*")
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+	}
+	return err
 }

@@ -44,6 +44,14 @@ type shardDownload struct {
 	minIndex raft.Index
 	// origin is that of the leader that confirmed minIndex.
 	origin raft.HistoryID
+	// follower, unless nil, reads the records after the copy. It cannot if lacksTimestamps.
+	follower        *changeFollower
+	lacksTimestamps bool
+	// The file was complete at copyTime. Its state has timestamp, and the records up to feedEnd.
+	summary   ShardSummary
+	copyTime  time.Time
+	timestamp kv.Timestamp
+	feedEnd   kv.FeedID
 	// slots is the slot table of the file, or else one that serves the shard's initial slots.
 	slots        kv.SlotStatus
 	hasSlotTable bool
@@ -51,26 +59,27 @@ type shardDownload struct {
 	failureCounts map[raft.NodeID]int
 }
 
-func (d *shardDownload) copyShard(ctx context.Context) (summary ShardSummary, err error) {
+// copyShard does not sync the file.
+func (d *shardDownload) copyShard(ctx context.Context) (err error) {
 	d.failureCounts = map[raft.NodeID]int{}
 	for range maxAttemptCount {
 		var source topology.Node
 		if source, err = d.findSource(ctx); err != nil {
-			return summary, err
+			return err
 		}
-		summary, err = d.copyFromSource(ctx, source)
+		d.summary, err = d.copyFromSource(ctx, source)
 		// A failure of the output file is the same with every source.
 		if _, isLocal := errors.AsType[*fs.PathError](err); err == nil || isLocal {
-			return summary, err
+			return err
 		}
 		if ctx.Err() != nil {
-			return summary, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 		d.failureCounts[source.ID]++
 		err = adminclient.AnnotateError(source, err)
 		d.Logger.Warn("the copy of a shard failed and starts again", "error", err)
 	}
-	return summary, fmt.Errorf("%d attempts failed, the last with: %w", maxAttemptCount, err)
+	return fmt.Errorf("%d attempts failed, the last with: %w", maxAttemptCount, err)
 }
 
 // findSource waits for a leader, sets minIndex once, and selects the member to copy from.
@@ -94,12 +103,23 @@ func (d *shardDownload) findSource(ctx context.Context) (source topology.Node, e
 		cluster := d.Client.GetCluster()
 		source, _ = cluster.FindNode(d.selectSource(status))
 		if leader, _ := cluster.FindNode(status.Leader); d.minIndex == 0 {
-			d.origin = status.FindLeaderMember().Status.Replica.GetHistory().Origin
-			d.minIndex, err = d.Client.ConfirmIndex(ctx, leader)
+			err = d.confirmIndex(ctx, leader, &status.FindLeaderMember().Status.Replica)
 		}
 		return err
 	})
 	return source, err
+}
+
+// confirmIndex sets minIndex, from which on the follower has the records.
+func (d *shardDownload) confirmIndex(ctx context.Context, leader topology.Node, status *replica.Status) (err error) {
+	d.origin, d.lacksTimestamps = status.GetHistory().Origin, status.FeatureVersion < raft.FeatureVersionCuts
+	if d.follower != nil && !d.lacksTimestamps {
+		if err := d.follower.waitForStart(ctx, d.shard); err != nil {
+			return err
+		}
+	}
+	d.minIndex, err = d.Client.ConfirmIndex(ctx, leader)
+	return err
 }
 
 // selectSource prefers a follower that has not failed. It avoids a state that a minority holds.
@@ -148,13 +168,10 @@ func (d *shardDownload) copyFromSource(ctx context.Context, source topology.Node
 			checker.table.Runs = []kv.SlotRun{{Range: checker.slots[0], State: kv.SlotServed, Version: configuration.AdoptionID}}
 		}
 		summary, err = checker.summarizeShard(ctx, io.TeeReader(input, file))
-		d.slots, d.hasSlotTable = checker.table, checker.skipsOtherSlots
+		d.slots, d.hasSlotTable, d.timestamp, d.feedEnd, d.copyTime = checker.table, checker.skipsOtherSlots, checker.timestamp, checker.feedEnd, time.Now()
 		return err
 	})
-	if err != nil {
-		return summary, err
-	}
-	return summary, file.Sync()
+	return summary, err
 }
 
 // waitForSnapshot returns the index of a snapshot on source that includes minIndex.

@@ -78,17 +78,6 @@ func mergeHistories(members []Member) (merged raft.History, err error) {
 	return merged, nil
 }
 
-// setOrigin records the origin that all shards must share. origins is indexed by shard.
-func (m *Manifest) setOrigin(origins []raft.HistoryID) error {
-	if m.Origin = origins[0]; m.Origin == 0 {
-		m.FormatVersion = oldestFormatVersion
-	}
-	if shard := slices.IndexFunc(origins, func(origin raft.HistoryID) bool { return origin != m.Origin }); shard >= 0 {
-		return fmt.Errorf("shards 0 and %d hold data of different runs of init or restore: their incarnations are %v and %v", shard, m.Origin, origins[shard])
-	}
-	return nil
-}
-
 // computeSourceID identifies the cluster of which the backup was taken.
 func (m *Manifest) computeSourceID() raft.HistoryID {
 	return raft.HistoryID(routing.ComputeSourceID(m.ClusterID, m.Origin.String()))

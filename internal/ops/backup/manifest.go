@@ -14,15 +14,18 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
 )
 
 const (
-	// Version 2 adds Manifest.Origin. The backup of a cluster without an origin has version 1.
+	// Version 2 adds Manifest.Origin.
 	oldestFormatVersion, formatVersion = 1, 2
 	// configurationFormatVersion adds Manifest.Configuration.
 	configurationFormatVersion = 3
+	// cutFormatVersion adds Manifest.CutTimestamp.
+	cutFormatVersion = 4
 
 	manifestName = "manifest.json"
 	// incompleteName is the name of the manifest until everything else is durable.
@@ -38,6 +41,8 @@ type Manifest struct {
 	Origin raft.HistoryID `json:"origin_id,omitzero"`
 	// StartTime is when the backup began. It includes every write acknowledged before.
 	StartTime time.Time `json:"start_time"`
+	// CutTimestamp is Cut.Timestamp.
+	CutTimestamp kv.Timestamp `json:"cut_timestamp,omitzero"`
 	// Shards is indexed by shard.
 	Shards []ShardSummary `json:"shards"`
 	// Configuration is a result of configuration.EncodeDocument, or nil.
@@ -120,8 +125,8 @@ func parseManifest(data []byte) (*Manifest, error) {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return nil, err
 	}
-	if header.FormatVersion < oldestFormatVersion || header.FormatVersion > configurationFormatVersion {
-		return nil, fmt.Errorf("format_version %d is not among the supported versions %d to %d", header.FormatVersion, oldestFormatVersion, configurationFormatVersion)
+	if header.FormatVersion < oldestFormatVersion || header.FormatVersion > cutFormatVersion {
+		return nil, fmt.Errorf("format_version %d is not among the supported versions %d to %d", header.FormatVersion, oldestFormatVersion, cutFormatVersion)
 	}
 	var manifest Manifest
 	if err := json.Unmarshal(data, &manifest); err != nil {

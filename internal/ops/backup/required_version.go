@@ -14,6 +14,9 @@ func (b *Backup) findRequiredVersion() (version raft.FeatureVersion, err error) 
 	if b.Manifest.Configuration != nil {
 		version = raft.FeatureVersionConfiguration
 	}
+	if b.Manifest.CutTimestamp != 0 {
+		return raft.FeatureVersionCuts, nil
+	}
 	for _, shard := range b.findShards(slot.NewFullSet()) {
 		fileVersion, err := b.readRequiredVersion(shard)
 		if err != nil {

@@ -16,8 +16,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-const chunkSize = 256 << 10
-
 // readSlots passes a shard file with the data of slots to consume.
 func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
 	if shards := b.findShards(slots); len(shards) == 1 && slices.Equal(b.slotMap.GetSlots(shards[0]), slots) && !b.Manifest.statesSlots() {
@@ -26,16 +24,18 @@ func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.
 			return err
 		}
 		defer file.Close()
-		return consume(file)
+		return b.streamRaisedFile(file, consume)
 	}
-	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error { return streamState(state, logTime, consume) })
+	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error {
+		return streamState(state, shardfile.Header{LogTime: logTime}, consume)
+	})
 }
 
 // readDisabledSlots is readSlots with a slot table, in which slots await a reassignment. Another shard may serve them.
 func (b *Backup) readDisabledSlots(ctx context.Context, slots slot.Set, claims []slot.Claim, consume func(io.Reader) error) error {
 	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error {
 		state.DisableRestoredSlots(slots, claims)
-		return streamState(state, logTime, consume)
+		return streamState(state, shardfile.Header{LogTime: logTime}, consume)
 	})
 }
 
@@ -88,6 +88,7 @@ func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*k
 	state := kv.NewState()
 	defer state.Close()
 	state.AdvanceTime(logTime)
+	state.ObserveTimestamp(b.Manifest.CutTimestamp)
 	if err := mergeRecords(ctx, state, cursors); err != nil {
 		return err
 	}
@@ -181,34 +182,4 @@ func addRecordsUpTo(ctx context.Context, state *kv.State, cursor *recordCursor, 
 			return 0, fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard: use more shards", kv.MaxMemoryUsage)
 		}
 	}
-}
-
-// streamState passes state to consume as a shard file.
-func streamState(state *kv.State, logTime raft.LogTime, consume func(io.Reader) error) error {
-	reader, writer := io.Pipe()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		writer.CloseWithError(writeState(writer, state, shardfile.Header{LogTime: logTime}))
-	}()
-	err := consume(reader)
-	reader.Close()
-	<-done
-	return err
-}
-
-func writeState(output io.Writer, state *kv.State, header shardfile.Header) error {
-	snapshot := state.BeginSnapshot()
-	defer snapshot.Close()
-	var chunk []byte
-	isLast := false
-	return shardfile.WriteChunks(output, header, func() ([]byte, error) {
-		if isLast {
-			return nil, io.EOF
-		}
-		for chunk = chunk[:0]; !isLast && len(chunk) < chunkSize; {
-			chunk, isLast = snapshot.AppendChunk(chunk)
-		}
-		return chunk, nil
-	})
 }

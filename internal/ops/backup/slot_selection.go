@@ -13,26 +13,27 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // maxRoundCount bounds the rounds of a backup. Another one follows only if slots have moved during the last.
 const maxRoundCount = 100
 
-// clusterCopy copies shards until each slot is in the file of a shard that has served it. Its slices are indexed by shard.
+// clusterCopy copies shards until each slot is in the file of a shard that has served it.
 type clusterCopy struct {
 	Options
 	directory string
-	manifest  *Manifest
+	follower  *changeFollower
+	// downloads is indexed by shard.
 	downloads []shardDownload
 }
 
-func (c *clusterCopy) copyAllSlots(ctx context.Context) error {
+// copyAllSlots returns the slots to take from each of downloads.
+func (c *clusterCopy) copyAllSlots(ctx context.Context) ([]slot.Set, error) {
 	slotMap := c.Client.GetCluster().BuildSlotMap()
 	shards := slices.DeleteFunc(slot.ListShards(slotMap.CountShards()), func(shard int) bool { return len(slotMap.GetSlots(shard)) == 0 })
 	for range maxRoundCount {
 		if err := c.copyShards(ctx, shards); err != nil {
-			return err
+			return nil, err
 		}
 		statuses := make([]kv.SlotStatus, len(c.downloads))
 		for shard := range statuses {
@@ -41,34 +42,34 @@ func (c *clusterCopy) copyAllSlots(ctx context.Context) error {
 		selected, err := mover.SelectBackupSlots(statuses)
 		missing, isIncomplete := errors.AsType[*mover.MissingSlotsError](err)
 		if !isIncomplete {
-			return c.completeManifest(ctx, selected)
+			return selected, nil
 		}
 		if shards, err = c.findOwners(ctx, missing.Slots); err != nil {
-			return err
+			return nil, err
 		}
 		c.OnShardCopied = nil
 	}
-	return fmt.Errorf("slots have moved during each of %d copies: repeat the backup after the plan", maxRoundCount)
+	return nil, fmt.Errorf("slots have moved during each of %d copies: repeat the command after the plan", maxRoundCount)
 }
 
 func (c *clusterCopy) copyShards(ctx context.Context, shards []int) error {
 	for len(c.downloads) <= slices.Max(shards) {
-		c.downloads, c.manifest.Shards = append(c.downloads, shardDownload{}), append(c.manifest.Shards, ShardSummary{})
+		c.downloads = append(c.downloads, shardDownload{})
 	}
 	return runForShards(ctx, shards, c.Concurrency, func(ctx context.Context, shard int) (err error) {
-		c.downloads[shard] = shardDownload{Options: c.Options, shard: shard, path: getShardPath(c.directory, shard)}
-		if c.manifest.Shards[shard], err = c.downloads[shard].copyShard(ctx); err == nil {
+		c.downloads[shard] = shardDownload{Options: c.Options, shard: shard, path: getShardPath(c.directory, shard), follower: c.follower}
+		if err = c.downloads[shard].copyShard(ctx); err == nil {
 			c.reportCopy()
-		} else if ctx.Err() == nil && IsShardEmptied(ctx, c.Client, shard) { // The next round finds its slots.
-			c.downloads[shard], c.manifest.Shards[shard] = shardDownload{}, ShardSummary{}
+		} else if ctx.Err() == nil && isShardEmptied(ctx, c.Client, shard) { // The next round finds its slots.
+			c.downloads[shard] = shardDownload{}
 			return os.RemoveAll(getShardPath(c.directory, shard))
 		}
 		return err
 	})
 }
 
-// IsShardEmptied reports whether shard has no slots in the newest document, or has been retired.
-func IsShardEmptied(ctx context.Context, client *adminclient.Client, shard int) bool {
+// isShardEmptied reports whether shard has no slots in the newest document, or has been retired.
+func isShardEmptied(ctx context.Context, client *adminclient.Client, shard int) bool {
 	slotMap := FindNewestDocument(ctx, client).GetCluster().BuildSlotMap()
 	return shard >= slotMap.CountShards() || len(slotMap.GetSlots(shard)) == 0
 }
@@ -92,26 +93,6 @@ func (c *clusterCopy) findOwners(ctx context.Context, slots slot.Set) (shards []
 		return nil
 	})
 	return shards, err
-}
-
-func (c *clusterCopy) completeManifest(ctx context.Context, selected []slot.Set) (err error) {
-	var origins []raft.HistoryID
-	hasSlotTable := slices.ContainsFunc(c.downloads, func(download shardDownload) bool { return download.hasSlotTable })
-	for shard, download := range c.downloads {
-		summary := &c.manifest.Shards[shard]
-		if summary.hasFile() {
-			origins = append(origins, download.origin)
-		}
-		if !slices.Equal(selected[shard], download.slots.ListSlots(kv.SlotServed)) {
-			if *summary, err = summarizeFile(ctx, download.path, &recordChecker{slots: selected[shard], skipsOtherSlots: true}); err != nil {
-				return err
-			}
-		}
-		if hasSlotTable {
-			summary.Slots = selected[shard].String()
-		}
-	}
-	return c.manifest.setOrigin(origins)
 }
 
 // selectRestoredSlots sets the slots of each of targets. In a cluster with slot tables, the first of shards also gets those

@@ -142,10 +142,8 @@ func (c *recordChecker) summarizeShard(ctx context.Context, input io.Reader) (Sh
 			return err
 		}
 		if c.usesSlotTable && c.lastKind == 0 {
-			if table, err := kv.FindSnapshotSlots(chunk); err != nil {
+			if err := c.readFirstChunk(chunk); err != nil {
 				return err
-			} else if len(table.Runs) > 0 {
-				c.table, c.slots, c.skipsOtherSlots = table, table.ListSlots(kv.SlotServed), true
 			}
 		}
 		return kv.DecodeSnapshotChunk(chunk, c.checkRecord)
@@ -165,8 +163,22 @@ type recordChecker struct {
 	// usesSlotTable lets a snapshot with a slot table set table, slots and skipsOtherSlots.
 	usesSlotTable bool
 	table         kv.SlotStatus
-	lastKind      kv.RecordKind
-	summary       ShardSummary
+	// feedEnd is set with usesSlotTable, and timestamp always.
+	feedEnd   kv.FeedID
+	timestamp kv.Timestamp
+	lastKind  kv.RecordKind
+	summary   ShardSummary
+}
+
+func (c *recordChecker) readFirstChunk(chunk []byte) error {
+	table, err := kv.FindSnapshotSlots(chunk)
+	if len(table.Runs) > 0 {
+		c.table, c.slots, c.skipsOtherSlots = table, table.ListSlots(kv.SlotServed), true
+	}
+	if err == nil {
+		c.feedEnd, _, err = kv.FindSnapshotCursor(chunk)
+	}
+	return err
 }
 
 func (c *recordChecker) checkRecord(record kv.Record) error {
@@ -175,7 +187,7 @@ func (c *recordChecker) checkRecord(record kv.Record) error {
 	}
 	switch c.lastKind = record.Kind; record.Kind {
 	case kv.RecordHeader:
-		if record.Time != c.summary.LogTime {
+		if c.timestamp = record.Timestamp; record.Time != c.summary.LogTime {
 			return fmt.Errorf("%w: the snapshot has log time %d, but the header has %d", shardfile.ErrInvalid, record.Time, c.summary.LogTime)
 		}
 		return nil

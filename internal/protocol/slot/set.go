@@ -83,6 +83,11 @@ func (s Set) ComputeDifference(other Set) Set {
 	return s.ComputeIntersection(complement)
 }
 
+// ComputeUnion returns the slots that are in s or in other.
+func (s Set) ComputeUnion(other Set) Set {
+	return NewFullSet().ComputeDifference(NewFullSet().ComputeDifference(s).ComputeDifference(other))
+}
+
 // CountSlots returns the size of the set.
 func (s Set) CountSlots() (slotCount int) {
 	for _, slots := range s {

@@ -93,17 +93,22 @@ func readTimestamp(reader *wire.Reader) Timestamp {
 }
 
 // appendClock ends the RecordHeader of a snapshot.
-func (s *State) appendClock(header []byte) []byte {
-	return binary.AppendVarint(wire.AppendUint(header, s.GetTimestamp()), int64(s.clock.limitOffset.value))
+func (c *commitClock) appendClock(header []byte) []byte {
+	return binary.AppendVarint(wire.AppendUint(header, c.timestamp.value), int64(c.limitOffset.value))
 }
 
-// FindSnapshotTimestamp returns State.GetTimestamp of a snapshot, given its first chunk.
-func FindSnapshotTimestamp(firstChunk []byte) (timestamp Timestamp, err error) {
-	err = decodeChunk(firstChunk, func(record *Record) error {
-		timestamp = max(timestamp, record.Timestamp)
-		return nil
-	})
-	return timestamp, err
+// RaiseSnapshotTimestamp returns the first chunk of a snapshot whose state has observed timestamp.
+func RaiseSnapshotTimestamp(firstChunk []byte, timestamp Timestamp) ([]byte, error) {
+	reader := wire.NewReader(firstChunk)
+	header := Record{Kind: RecordKind(readByte(&reader))}
+	if header.Kind != RecordHeader {
+		reader.Fail("the snapshot begins with a record of kind %d", header.Kind)
+		return nil, reader.Err()
+	}
+	readElement(&reader, nil, &header)
+	raised := wire.AppendUint(wire.AppendUint([]byte{byte(RecordHeader), cutsSnapshotVersion}, header.Time), header.lastGeneration)
+	raised = (&commitClock{newMirrored(max(header.Timestamp, timestamp)), newMirrored(header.limitOffset)}).appendClock(raised)
+	return append(raised, firstChunk[len(firstChunk)-reader.Len():]...), reader.Err()
 }
 
 // timestampFlag marks a Timestamp in the field of a feed record that has a WallTime before feature version 6.

@@ -52,6 +52,14 @@ func (id FeedID) AppendID(buffer []byte) []byte {
 // String returns the text form of id.
 func (id FeedID) String() string { return string(id.AppendID(nil)) }
 
+// CountRecords returns the number of records of a feed up to the cursor id.
+func (id FeedID) CountRecords() uint64 {
+	if id == FeedBeginning {
+		return 0
+	}
+	return id.Number
+}
+
 // IsBefore reports whether id precedes other in one feed, or in a history that the one of other has replaced.
 func (id FeedID) IsBefore(other FeedID) bool {
 	return id.History < other.History || id.History == other.History && id.Number < other.Number

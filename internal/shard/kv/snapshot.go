@@ -57,7 +57,7 @@ func (s *State) encodeSnapshotHeader() []byte {
 		header = wire.AppendUint(header, s.lastGeneration.value)
 	}
 	if version >= cutsSnapshotVersion {
-		header = s.appendClock(header)
+		header = s.clock.appendClock(header)
 	}
 	return header
 }

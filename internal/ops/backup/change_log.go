@@ -1,0 +1,192 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/changereader"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// errFeedGap means that the records between a copy and the cut are unknown. Another attempt copies all shards again.
+var errFeedGap = errors.New("the change feed does not lead from the copies to one cut")
+
+// changeLog holds the output of a changereader.Reader, so the records of each slot are in order.
+type changeLog struct {
+	// file holds the records, each after its length.
+	file *os.File
+	size int64
+	runs []recordRun
+	// timestamps holds the resolved timestamp of each shard's own records.
+	timestamps map[int]kv.Timestamp
+}
+
+// recordRun locates consecutive records of one shard, of which last is the last. A slots-out or slots-in is a run of its own.
+type recordRun struct {
+	shard       int
+	last        kv.FeedID
+	recordCount int
+	offset      int64
+	size        int
+	// event is nil for other records.
+	event *moveEvent
+}
+
+type moveEvent struct {
+	changereader.Event
+	timestamp kv.Timestamp
+	logTime   raft.LogTime
+}
+
+type encodedRecord struct {
+	id      kv.FeedID
+	encoded []byte
+}
+
+func (l *changeLog) addBatch(batch changereader.Batch[encodedRecord]) error {
+	first := 0
+	for _, event := range batch.Events {
+		var record kv.FeedRecord
+		err := errors.Join(l.addRun(batch.Shard, batch.Records[first:event.Index], nil), record.DecodeRecord(kv.FeedID{}, batch.Records[event.Index].encoded))
+		if first = event.Index + 1; err == nil {
+			err = l.addRun(batch.Shard, batch.Records[event.Index:first], &moveEvent{event, record.Timestamp, record.LogTime})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return l.addRun(batch.Shard, batch.Records[first:], nil)
+}
+
+func (l *changeLog) addRun(shard int, records []encodedRecord, event *moveEvent) error {
+	if len(records) == 0 {
+		return nil
+	}
+	var data []byte
+	for _, record := range records {
+		data = wire.AppendBytes(data, record.encoded)
+	}
+	l.runs = append(l.runs, recordRun{shard, records[len(records)-1].id, len(records), l.size, len(data), event})
+	l.size += int64(len(data))
+	_, err := l.file.Write(data)
+	return err
+}
+
+// slotCopy states that a snapshot of shard has slots as they were after the first recordCount records of its feed.
+type slotCopy struct {
+	shard       int
+	slots       slot.Set
+	recordCount uint64
+}
+
+// slotOwner describes the slots of a copy that one shard serves, or that are between a slots-out and its slots-in.
+type slotOwner struct {
+	slots slot.Set
+	// timeOffset converts the shard's log time to that of the copy. In a move, it is the converted time of the slots-out.
+	timeOffset raft.LogTime
+}
+
+// followSlots visits the runs that continue the slots of base, across their moves up to cut. isContiguous is true while those
+// runs also continue the whole feed of its shard. It fails unless the log has every such record up to cut.
+func (l *changeLog) followSlots(base slotCopy, cut kv.Timestamp, visit func(run *recordRun, owner slotOwner, isContiguous bool) error) error {
+	owners, moves, isContiguous := map[int]slotOwner{base.shard: {slots: base.slots}}, map[uint64]slotOwner{}, true
+	for index := range l.runs {
+		run := &l.runs[index]
+		owner, event := owners[run.shard], run.event
+		switch {
+		case run.shard == base.shard && run.last.Number <= base.recordCount:
+			continue
+		case event == nil && len(owner.slots) > 0:
+			if err := visit(run, owner, isContiguous); err != nil {
+				return err
+			}
+			continue
+		case event == nil:
+			continue
+		case event.Kind == changereader.SlotsOut:
+			if moved := owner.slots.ComputeIntersection(event.Slots); len(moved) > 0 && event.timestamp <= cut && defect.Cut != defect.CutIgnoresMoves {
+				moves[event.MoveID] = slotOwner{moved, event.logTime + owner.timeOffset}
+			}
+			owner.slots = owner.slots.ComputeDifference(event.Slots)
+		case len(moves[event.MoveID].slots) > 0:
+			if move := moves[event.MoveID]; event.timestamp <= cut {
+				if len(owner.slots) == 0 && run.shard != base.shard {
+					owner.timeOffset = roundUpTime(move.timeOffset - event.logTime)
+				}
+				owner.slots = owner.slots.ComputeUnion(move.slots)
+			}
+			delete(moves, event.MoveID)
+		}
+		owners[run.shard], isContiguous = owner, isContiguous && run.shard != base.shard
+	}
+	for id, move := range moves {
+		return fmt.Errorf("%w: the slots %v have no slots-in of move %d", errFeedGap, move.slots, id)
+	}
+	for shard, owner := range owners {
+		if len(owner.slots) > 0 && l.timestamps[shard] < cut {
+			return fmt.Errorf("%w: the records of the slots %v end in shard %d", errFeedGap, owner.slots, shard)
+		}
+	}
+	return nil
+}
+
+// roundUpTime returns a multiple of a millisecond, so that expiry times remain such multiples.
+func roundUpTime(logTime raft.LogTime) raft.LogTime {
+	return raft.LogTime(time.Duration(logTime).Truncate(time.Millisecond) + time.Millisecond)
+}
+
+// visitRecords visits the records that bring base to cut. Their log times are those of their shards.
+func (l *changeLog) visitRecords(base slotCopy, cut kv.Timestamp, visit func(record *kv.FeedRecord, owner slotOwner, isContiguous bool) error) error {
+	var record kv.FeedRecord
+	var data []byte
+	return l.followSlots(base, cut, func(run *recordRun, owner slotOwner, isContiguous bool) error {
+		data = append(data[:0], make([]byte, run.size)...)
+		if _, err := l.file.ReadAt(data, run.offset); err != nil {
+			return err
+		}
+		reader, id := wire.NewReader(data), kv.FeedID{History: run.last.History, Number: run.last.Number - uint64(run.recordCount)}
+		for reader.Len() > 0 {
+			id.Number++
+			err := record.DecodeRecord(id, reader.ReadBytes())
+			isCopied := run.shard == base.shard && id.Number <= base.recordCount
+			if err == nil && !isCopied && (record.Timestamp <= cut || defect.Cut == defect.CutIncludesLaterRecords) {
+				err = visit(&record, owner, isContiguous)
+			}
+			if err != nil {
+				return fmt.Errorf("feed record %v of shard %d: %w", id, run.shard, err)
+			}
+		}
+		return nil
+	})
+}
+
+// hasRecords reports whether replayRecords would apply any.
+func (l *changeLog) hasRecords(base slotCopy, cut kv.Timestamp) (bool, error) {
+	errFound := errors.New("a record follows the copy")
+	err := l.visitRecords(base, cut, func(*kv.FeedRecord, slotOwner, bool) error { return errFound })
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+// replayRecords brings the slots of base in state, which holds its snapshot, to cut.
+func (l *changeLog) replayRecords(base slotCopy, cut kv.Timestamp, state *kv.State) error {
+	return l.visitRecords(base, cut, func(record *kv.FeedRecord, owner slotOwner, isContiguous bool) error {
+		if isContiguous {
+			return state.ReplayFeedRecord(record)
+		}
+		// Another shard's records may have advanced the log time further. No lifetime may begin before that.
+		if record.LogTime += owner.timeOffset; record.LogTime < state.GetTime() {
+			record.LogTime += roundUpTime(state.GetTime() - record.LogTime)
+		}
+		state.ApplySlotRecord(record, owner.slots)
+		return nil
+	})
+}
