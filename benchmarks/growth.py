@@ -5,9 +5,11 @@
   grow   runs the peak load before, during and after the growth from 5 to 15 machines
   large  fills each shard with 7.8 million keys, 3.1 million holds and 6.7 million request IDs. It then sends
          a 64th of the peak load to each, also while holds expire, a machine returns empty, and the IDs expire
+  copy   fills each shard like large, or with a share of that, and times three exports and three backups beside that load
 """
 
 import argparse
+import shutil
 import subprocess
 import tempfile
 import time
@@ -26,7 +28,7 @@ RETENTION_SECONDS, GRACE_SECONDS = 110, 110
 
 def time_command(cluster: Cluster, *arguments: str) -> float:
     start_time = time.monotonic()
-    subprocess.run([cluster.server_program, *arguments, "--data-dir", cluster.data_directory, "--timeout=2m"], stdout=subprocess.DEVNULL, check=True)
+    subprocess.run([cluster.server_program, *arguments, "--data-dir", cluster.data_directory, "--timeout=5m"], stdout=subprocess.DEVNULL, check=True)
     return time.monotonic() - start_time
 
 
@@ -75,12 +77,36 @@ def measure_large_shards(cluster: Cluster, flags: list[str]) -> None:
     print_steps(cluster, flags, "ids-expire: --duration 15s", "memory")
 
 
+def measure_copies(cluster: Cluster, flags: list[str], share: float) -> None:
+    count, output = cluster.shard_count, cluster.work_directory / "copies"
+    flags = [*flags, *f"--keys {int(share * count * KEYS_PER_SHARD)} --read-rate {count * READ_RATE} --write-rate {count * WRITE_RATE}".split()]
+    print_steps(cluster, flags, "preload")
+    for name, workload, item_count, rate in ("holds", "--workload hold", HOLDS_PER_SHARD, 3 * HOLD_FILL_RATE), ("ids", "", IDS_PER_SHARD, 3 * ID_FILL_RATE):
+        fill = f"--warm-up 0s --zipf 0 --hot-keys 0 --read-rate 100 --write-timeout 2m {workload}"
+        print_steps(cluster, flags, f"{name}: {fill} --write-rate {count * rate} --duration {share * item_count / rate:.1f}s")
+
+    def copy_cluster() -> None:
+        for command in ["export", "backup"] * 3:
+            output.mkdir()
+            seconds = time_command(cluster, command, "--output", str(output / command))
+            print(f"{command}: {seconds:.1f} s, {sum(path.stat().st_size for path in output.rglob('*')) >> 20} MiB", flush=True)
+            shutil.rmtree(output)
+
+    print_result("beside the copies: " + run_load(cluster, [*flags, "--warm-up", "0s", "--duration=0"], copy_cluster)[1])
+
+
 def main() -> None:
-    experiments = {"drain": measure_drain, "grow": measure_growth, "large": measure_large_shards}
+    experiments = {
+        "drain": measure_drain,
+        "grow": measure_growth,
+        "large": measure_large_shards,
+        "copy": lambda cluster, flags: measure_copies(cluster, flags, arguments.share),
+    }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("experiment", choices=experiments)
     parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
     parser.add_argument("--shards", type=int, required=True)
+    parser.add_argument("--share", type=float, default=1, help="part of the full size of a shard, for copy")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
     arguments = parser.parse_args()
@@ -88,8 +114,9 @@ def main() -> None:
         parser.error(f"--shards is {arguments.shards}, and must be at least 2")
     with tempfile.TemporaryDirectory(prefix="leasekv-growth-") as directory:
         cluster = Cluster("leasekv", arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
+        retention = "24h" if arguments.experiment == "copy" else f"{RETENTION_SECONDS}s"
         try:
-            print(f"{cluster.shard_count} shards: ready in {cluster.start_servers(f'--request-id-retention={RETENTION_SECONDS}s'):.1f} s", flush=True)
+            print(f"{cluster.shard_count} shards: ready in {cluster.start_servers(f'--request-id-retention={retention}'):.1f} s", flush=True)
             experiments[arguments.experiment](cluster, f"--keys 2000000 --warm-up 1s --duration 4s {arguments.flags}".split())
         finally:
             cluster.stop_servers()

@@ -36,7 +36,7 @@ func (h *harness) visitRestored(target Time, visit func(shard int, state *kv.Sta
 // requireEachRecordOnce requires that the changes from target continue the restored feeds up to the present.
 func (h *harness) requireEachRecordOnce(target Time) {
 	var counts [testShardCount]uint64
-	h.visitRestored(target, func(shard int, state *kv.State) { counts[shard] = countRecords(state.GetFeedEnd()) })
+	h.visitRestored(target, func(shard int, state *kv.State) { counts[shard] = state.GetFeedEnd().CountRecords() })
 	selection, err := h.SelectInterval(h.ctx, Interval{target, Latest}, "")
 	require.NoError(h.t, err)
 	defer selection.Close()
@@ -46,7 +46,7 @@ func (h *harness) requireEachRecordOnce(target Time) {
 		return nil
 	}))
 	for shard, state := range h.states {
-		require.Equal(h.t, countRecords(state.GetFeedEnd()), counts[shard], "time %v", target)
+		require.Equal(h.t, state.GetFeedEnd().CountRecords(), counts[shard], "time %v", target)
 	}
 }
 

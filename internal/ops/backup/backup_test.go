@@ -141,8 +141,8 @@ func TestInvalidBackupsNameTheCause(t *testing.T) {
 		"but manifest.json lists": func(directory string) error {
 			return os.Rename(getShardPath(writeBackup(t, 10, 2), 1), getShardPath(directory, 1))
 		},
-		"format_version 4 is not": func(directory string) error {
-			return os.WriteFile(filepath.Join(directory, manifestName), []byte(`{"format_version": 4, "shards": 5}`), fileMode)
+		"format_version 5 is not": func(directory string) error {
+			return os.WriteFile(filepath.Join(directory, manifestName), []byte(`{"format_version": 5, "shards": 5}`), fileMode)
 		},
 	} {
 		directory := writeBackup(t, 20, 2)

@@ -20,7 +20,7 @@ const (
 	maxSampleDelay    kv.WallTime = 50
 	backwardStepDelay             = 5 * time.Second
 	// resolveInterval separates the entries that readers of the feed cause in an idle shard.
-	resolveInterval = 400 * time.Millisecond
+	resolveInterval = 200 * time.Millisecond
 )
 
 // timestampProposer is a leader's part in the commit timestamps (docs/internals/cuts.md).

@@ -101,7 +101,7 @@ func TestIdleLeaderCommitsAnEntryOnlyWhenAReaderAsks(t *testing.T) {
 		leader.RefreshTimestamp()
 		runShard(shard, 10*time.Millisecond)
 	}
-	require.Equal(t, lastIndex+3, leader.core.GetLastPosition().Index)
+	require.Equal(t, lastIndex+5, leader.core.GetLastPosition().Index)
 	require.InDelta(t, int64(leader.options.GetWallTime()), leader.state.GetTimestamp().GetMilliseconds(), float64(resolveInterval.Milliseconds()))
 
 	carried := leader.state.GetTimestamp() + kv.Timestamp(testYear.Microseconds())
