@@ -36,7 +36,7 @@ Rows carry a checksum, so that an import can skip its spreadsheet checks for exa
 
 An import does not recreate holds. A forced `AUTHORIZE` would also charge a key that existed before, or reopen a hold that was settled since, which `NX` rules out for keys.
 
-An early version resumed by itself. A nightly job would then have published yesterday's shards after one failure, so resuming is a flag.
+An early version resumed by itself. A nightly job would then have published yesterday's shards after one failure, so resuming became a flag. [Cuts](cuts.md) removed it.
 
 ## Times
 

@@ -17,7 +17,7 @@ Tests: `TestFeedFromOldestSkipsRecordsOnlyBeforeAGap`, `TestFeedStartsAtASuffixO
 
 Cost: a start from `oldest` sends `DBSIZE` to each shard. After a move it waits for all shards, and if one is trimmed, it reads the retained records twice and decodes them. A slot's records can also be skipped if its move is unfinished or its target was restored.
 
-## Open
+## Without `DBSIZE`
 
-The third case remains for a user whose rules deny `DBSIZE`, because the client then knows no served slots. The slot map is no substitute: an outdated one would skip the records of a slot's present owner.
-Test: `TestKnownIssueFeedWithoutServedSlotsMissesATrimmedSlotsReset`.
+The third case remained for a user whose rules deny `DBSIZE`, because the client then knew no served slots. The slot map is no substitute: an outdated one would skip the records of a slot's present owner.
+`FEEDREAD ... STATUS` now returns them, and the start sends no `DBSIZE`. Tests: `TestFeedTakesTheServedSlotsFromItsOwnReply` and `TestFeedSkipsTheRecordsBeforeATrimmedSlotsReset`.

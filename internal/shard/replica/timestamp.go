@@ -37,6 +37,8 @@ type timestampProposer struct {
 	requestTime clock.Instant
 	// proposed is the last entry of proposeTimestamp.
 	proposed raft.Position
+	// completedCount is that of the writeQueue at the last proposeTimestamp.
+	completedCount uint64
 	// isLimitExceeded is true if an entry that the machine service appended now would be stamped before the median.
 	isLimitExceeded bool
 }
@@ -188,7 +190,9 @@ func (r *Replica) proposeTimestamp(now clock.Reading) {
 	needsLimit := false
 	if r.options.Sequencing != nil && r.state.IsFeedActive() {
 		settings, margin := r.computeClockSettings(now)
-		needsLimit, p.isLimitExceeded = settings.HasLimit, margin <= 0
+		// An idle shard loses its permit instead, and its next write sets the limit.
+		isActive := r.writes.completedCount != p.completedCount
+		needsLimit, p.isLimitExceeded, p.completedCount = settings.HasLimit && isActive, margin <= 0, r.writes.completedCount
 	}
 	applied, _ := r.core.GetUnappliedRange()
 	if !needsLimit && !p.isRequested || r.core.IsFirstEntryUnapplied() || p.proposed.Term == r.core.GetTerm() && applied < p.proposed.Index {
