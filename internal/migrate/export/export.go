@@ -69,7 +69,7 @@ func WriteFile(ctx context.Context, options Options, path string) (Summary, erro
 	}
 	defer os.Remove(e.directory) // It stays if it holds other files.
 	var summary Summary
-	err = e.Source(ctx, e.directory, func(state clusterState) (err error) {
+	err = e.Source(ctx, e.directory, e.Concurrency, func(state clusterState) (err error) {
 		summary, err = e.writeState(ctx, state, joinedPath)
 		return err
 	})

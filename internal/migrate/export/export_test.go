@@ -13,7 +13,7 @@ import (
 
 func TestExportIsRepeatableAfterAKillBetweenItsRenames(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys.csv")
-	options := Options{Concurrency: 1, Source: func(_ context.Context, _ string, consume func(clusterState) error) error {
+	options := Options{Concurrency: 1, Source: func(_ context.Context, _ string, _ int, consume func(clusterState) error) error {
 		return consume(clusterState{})
 	}}
 	require.NoError(t, os.WriteFile(GetHoldPath(path), []byte("earlier"), 0o600))

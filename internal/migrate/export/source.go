@@ -11,7 +11,7 @@ import (
 )
 
 // Source passes one state of a cluster to consume. It may keep shard files in directory.
-type Source func(ctx context.Context, directory string, consume func(clusterState) error) error
+type Source func(ctx context.Context, directory string, concurrency int, consume func(clusterState) error) error
 
 // clusterState divides the slots among snapshots.
 type clusterState struct {
@@ -30,9 +30,9 @@ type snapshotPart struct {
 
 // NewClusterSource returns a cut of a running cluster.
 func NewClusterSource(options backup.Options) Source {
-	return func(ctx context.Context, directory string, consume func(clusterState) error) error {
+	return func(ctx context.Context, directory string, concurrency int, consume func(clusterState) error) error {
 		state := clusterState{startTime: time.Now()}
-		options.Client = backup.FindNewestDocument(ctx, options.Client)
+		options.Client, options.Concurrency = backup.FindNewestDocument(ctx, options.Client), concurrency
 		cut, err := backup.TakeCut(ctx, options, directory)
 		if err != nil {
 			return err
@@ -61,5 +61,7 @@ func NewArchiveSource(selection *archive.Selection) Source {
 			findLogStartTime: func(now raft.LogTime) time.Time { return selection.GetStateTime(index).Add(-time.Duration(now)) },
 		})
 	}
-	return func(_ context.Context, _ string, consume func(clusterState) error) error { return consume(state) }
+	return func(_ context.Context, _ string, _ int, consume func(clusterState) error) error {
+		return consume(state)
+	}
 }
