@@ -16,7 +16,7 @@ import (
 const maxExecutionDelay = maxCallDuration + connectionLifetime + gateway.MaxRetryTimeout + routing.WriteTimeout
 
 func TestRequestIDOutlastsTheLastAttemptOfTheLatestRepeat(t *testing.T) {
-	for _, retention := range []time.Duration{110 * time.Second, 2 * time.Minute, topology.DefaultRequestIDRetention, 24 * time.Hour} {
+	for _, retention := range []time.Duration{time.Minute, topology.MinRequestIDRetention, topology.DefaultRequestIDRetention, 24 * time.Hour} {
 		require.GreaterOrEqual(t, new(topology.Cluster).ComputeRequestIDLifetime(retention), retention+maxExecutionDelay, "retention %v", retention)
 	}
 }

@@ -65,6 +65,6 @@ func TestCommandAcceptsMinimumRetentionUnlessATimeoutReachesIt(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1, Arguments: []string{"--request-id-retention", topology.MinRequestIDRetention.String()}})
 	arguments := strings.Fields("bench --keys 10 --read-rate 500 --write-rate 500 --warm-up 0 --duration 100ms --address " + cluster.GetAddresses()[0])
 	testcluster.RequireSuccess(t, arguments...)
-	output := testcluster.RequireFailure(t, append(arguments, "--write-timeout", "1m")...)
-	testcluster.RequireSubstrings(t, output, "write-timeout", "1m0s must be less than the cluster's request_id_retention 1m0s")
+	output := testcluster.RequireFailure(t, append(arguments, "--write-timeout", "2m")...)
+	testcluster.RequireSubstrings(t, output, "write-timeout", "2m0s must be less than the cluster's request_id_retention 2m0s")
 }

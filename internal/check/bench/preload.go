@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -21,7 +20,7 @@ const (
 	batchesPerShard  = 8         // pending at once, on average
 	maxBatchCount    = 1024      // pending at once
 	// batchTimeout is a retry timeout that the client accepts for every cluster.
-	batchTimeout = topology.MinRequestIDRetention - time.Second
+	batchTimeout = time.Minute - time.Second
 	// maxReusedVersion leaves space for 2^31 further writes to a key.
 	maxReusedVersion = math.MaxUint32 / 2
 )

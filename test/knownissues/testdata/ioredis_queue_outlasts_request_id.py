@@ -19,7 +19,7 @@ from harness import (
     wait_until,
 )
 
-EXPIRY_TIMEOUT_S = 150
+EXPIRY_TIMEOUT_S = 270
 APPLICATION = """
 import { Redis } from "ioredis";
 
@@ -31,7 +31,7 @@ client.disconnect();
 
 
 def check_debit(trial: Trial) -> str:
-    cluster, proxies = start_proxied_cluster(trial, "--profile=fixed-1s", "--request-id-retention=1m")
+    cluster, proxies = start_proxied_cluster(trial, "--profile=fixed-1s", "--request-id-retention=2m")
     cluster.ensure_leader(1)
     cluster.require_reply("OK", "SET", "card", "100")
     cluster.require_reply([1, 70], "DEBIT", "card", "30", "swipe")
