@@ -86,7 +86,7 @@ func TestKilledImportFromClusterResumes(t *testing.T) {
 	for index := range primaryCount {
 		primary := startServer(t, program, port+index, "", "--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(port+primaryCount+index), "--cluster-databases", "2")
 		require.NoError(t, primary.ClusterAddSlotsRange(ctx, index*slotsPerPrimary, (index+1)*slotsPerPrimary-1).Err())
-		require.NoError(t, primary.Do(ctx, "ACL", "SETUSER", "reader", "on", ">secret", "~*", "+@read", "+info", "+cluster|slots", "+select").Err())
+		require.NoError(t, primary.Do(ctx, "ACL", "SETUSER", "reader", "on", ">secret", "~*", "+@read", "+info", "+cluster|slots", "+cluster|nodes", "+select").Err())
 		primaries = append(primaries, primary)
 	}
 	address := "redis://reader:secret@" + formatAddress(port)

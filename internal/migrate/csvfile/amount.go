@@ -17,6 +17,8 @@ var (
 	// numberPattern matches a number in any format, which no header has as a name.
 	numberPattern     = regexp.MustCompile(`^\PL*\d\PL*([eE][-+]?\d+)?$`)
 	scientificPattern = regexp.MustCompile(`^-?\d([.,]\d+[eE][-+]?|[eE][-+])\d+$`)
+	// accountingPattern matches a negative amount in parentheses or with a trailing sign, and a dash for zero.
+	accountingPattern = regexp.MustCompile(`^(\([\d.,'’\p{Zs}]+\)|[\d.,'’\p{Zs}]*[-−–—])$`)
 	// groupedPattern matches digits with thousands separators, in groups of three or in the Indian style.
 	groupedPattern = regexp.MustCompile(`^[1-9](\d{0,2}([.,'’\p{Zs}]\d{3})+|\d?(,\d\d)+,\d{3})$`)
 )
@@ -58,6 +60,9 @@ func (o Options) parseAmount(text string) (string, error) {
 			digits = strings.ReplaceAll(digits, string(separator), "")
 		}
 	}
+	if digits == "" && fraction != "" { // SQL Server omits the 0 of an amount below 1.
+		digits = "0"
+	}
 	if !isDigits(digits) || fraction != "" && !isDigits(fraction) {
 		return "", o.describeInvalidAmount(text)
 	}
@@ -86,6 +91,8 @@ func (o Options) describeInvalidAmount(text string) error {
 	switch {
 	case text == "":
 		return errors.New("the value is empty")
+	case accountingPattern.MatchString(text):
+		return fmt.Errorf("value %.64q is not an integer or a plain number, but in an accounting format; write a negative amount with a leading minus sign, and zero as 0", migrate.MaskDigits(text))
 	case scientificPattern.MatchString(text):
 		return fmt.Errorf("value %.64q is in scientific notation, which drops digits; format the column as a number without an exponent", migrate.MaskDigits(text))
 	case o.DecimalMark != "":

@@ -164,9 +164,24 @@ func TestSecondColumnOfAmountsNeedsAChoice(t *testing.T) {
 }
 
 func TestAmountIsNeverRoundedOrReadWithTheOtherDecimalMark(t *testing.T) {
-	for _, text := range []string{"1.234", "1.000", "1.500", "12,50", "1.234,50", "0,500", "1,23,4", "1,234 567", "$5", "5-", "1.2.3", "-"} {
+	for _, text := range []string{"1.234", "1.000", "1.500", "12,50", "1.234,50", "0,500", "1,23,4", "1,234 567", "$5", "5-", "1.2.3", "-", ".", "-.", ",50", ".505"} {
 		_, err := Options{DecimalMark: ".", DecimalCount: 2}.parseAmount(text)
 		require.Error(t, err, text)
+	}
+}
+
+func TestAmountBelowOneNeedsNoLeadingZero(t *testing.T) {
+	for _, mark := range []string{".", ","} {
+		options := Options{DecimalMark: mark, DecimalCount: 2}
+		for text, expected := range map[string]string{".00": "0", "-.50": "-50", "+.5": "50", "-.0000": "0"} {
+			actual, err := options.parseAmount(strings.ReplaceAll(text, ".", mark))
+			require.NoError(t, err, text)
+			require.Equal(t, expected, actual, text)
+		}
+		for _, text := range []string{"(12.50)", "12.50-", "-"} {
+			_, err := options.parseAmount(strings.ReplaceAll(text, ".", mark))
+			require.ErrorContains(t, err, "accounting format")
+		}
 	}
 }
 

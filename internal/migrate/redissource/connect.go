@@ -17,7 +17,6 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // Options holds what the URL does not. The zero value is valid.
@@ -63,7 +62,9 @@ func Open(ctx context.Context, address string, options Options) (*Source, error)
 		primary := redis.NewClient(&primarySettings)
 		info := primary.InfoMap(ctx)
 		status, err := parseStatus(info, settings.DB)
-		if err = errors.Join(err, primary.Close()); err == nil && status.role != "master" {
+		if err = errors.Join(err, primary.Close()); err == nil && status.role != "master" && status.role != "slave" {
+			err = fmt.Errorf("INFO reports the role %q, expected that of a primary", status.role)
+		} else if err == nil && status.role == "slave" {
 			err = fmt.Errorf("it is a replica, whose values can be stale; use its primary, %s", net.JoinHostPort(info.Item("Replication", "master_host"), info.Item("Replication", "master_port")))
 		}
 		// A cluster of Valkey 9 can have several databases too.
@@ -144,36 +145,3 @@ func (o Options) configureTLS(config *tls.Config) error {
 	return nil
 }
 
-func listPrimaries(ctx context.Context, settings redis.Options) ([]string, error) {
-	seed := redis.NewClient(&settings)
-	defer seed.Close()
-	info := seed.InfoMap(ctx)
-	if err := info.Err(); err != nil {
-		return nil, fmt.Errorf("%w; check the address, the scheme (rediss:// for TLS) and the --source flags", err)
-	}
-	if info.Item("Server", "server_name") == "leasekv" {
-		return nil, errors.New("it is a leasekv cluster; use backup and restore, which also copy holds and request IDs")
-	}
-	if info.Item("Cluster", "cluster_enabled") != "1" {
-		return []string{settings.Addr}, nil
-	}
-	ranges, err := seed.ClusterSlots(ctx).Result() //nolint:staticcheck // Servers before Redis 7 lack CLUSTER SHARDS.
-	if err != nil {
-		return nil, err
-	}
-	var addresses []string
-	slotCount := 0
-	seedHost, _, _ := net.SplitHostPort(settings.Addr)
-	for _, slots := range ranges {
-		if len(slots.Nodes) > 0 {
-			host, port, _ := net.SplitHostPort(slots.Nodes[0].Addr) // The dial reports an invalid address.
-			addresses = append(addresses, net.JoinHostPort(cmp.Or(host, seedHost), port))
-			slotCount += slots.End - slots.Start + 1
-		}
-	}
-	if slotCount != slot.Count {
-		return nil, fmt.Errorf("only %d of its cluster's %d slots have a primary", slotCount, slot.Count)
-	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses), nil
-}
