@@ -43,7 +43,7 @@ func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 		return describeSet(arguments), nil
 	case "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST",
 		"EXPIREAT", "PEXPIREAT", "GETDEL", "GETEX", "GETSET", "MSETNX", "APPEND", "SETRANGE", "SETBIT", "INCRBYFLOAT", "RENAME", "RENAMENX", "COPY",
-		"HSET", "HMSET", "HSETNX", "HDEL", "HINCRBY", "HINCRBYFLOAT":
+		"HSET", "HMSET", "HSETNX", "HDEL", "HINCRBY", "HINCRBYFLOAT", "IMPORTKEY":
 		return commandSyntax{class: routing.PlainWrite, keyIndex: 1}, nil
 	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
 		if len(arguments) > 3 {

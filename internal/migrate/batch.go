@@ -29,6 +29,8 @@ const drainTimeout = 5 * time.Second
 
 type batch struct {
 	records []Record
+	// writes holds the records that get a command.
+	writes []Record
 	// next and end are those of the last call of the Visitor.
 	next, end Position
 	// countAtNext and countAtEnd are the numbers of records from the start of the range to next, and to the end of records.

@@ -110,6 +110,9 @@ func RunImport(ctx context.Context, source Source, options Options) (Result, err
 	if err == nil {
 		err = run.reportUncertainKeys(ctx)
 	}
+	if hasErrorPrefix(err, "ERR unknown command", "ERR unsupported feature version") {
+		err = fmt.Errorf("%w\nan import needs feature version %d: complete the upgrade of every node and gateway", err, raft.FeatureVersionImports)
+	}
 	if err != nil {
 		err = fmt.Errorf("%w\nthe import is incomplete; the same command resumes it", err)
 	}
@@ -138,10 +141,7 @@ func (r *importRun) computeTTL(record *Record) (milliseconds int64, isExpired bo
 	return (ttl + time.Millisecond - 1).Milliseconds(), ttl <= 0
 }
 
-var (
-	wordSet, wordNX, wordPX, wordLimit = []byte("SET"), []byte("NX"), []byte("PX"), []byte("LIMIT")
-	wordGet, wordBalance, wordPTTL     = []byte("GET"), []byte("BALANCE"), []byte("PTTL")
-)
+var wordGet, wordBalance, wordPTTL = []byte("GET"), []byte("BALANCE"), []byte("PTTL")
 
 func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 	name := "wrote"
@@ -150,23 +150,15 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 	}
 	addProgress := r.BeginPhase(name, totalCount)
 	var createdCount atomic.Int64
+	commands := newKeyWriter(r.Timeout)
 	writer := executor{
 		store: r.Store, timeout: r.Timeout,
 		appendArguments: func(arguments [][]byte, record *Record) [][]byte {
 			ttl, isExpired := r.computeTTL(record)
-			if isExpired || record.Unsupported != "" {
-				return arguments
+			if isExpired {
+				ttl = 1 // It has expired since it got its sequence number.
 			}
-			if record.IsHash {
-				return record.appendHashCreation(arguments, ttl)
-			}
-			if arguments = append(arguments, wordSet, []byte(record.Key), []byte(record.Value), wordNX); ttl > 0 {
-				arguments = append(arguments, wordPX, strconv.AppendInt(nil, ttl, 10))
-			}
-			if record.hasOwnLimit() { // LIMIT needs feature version 4.
-				arguments = append(arguments, wordLimit, []byte(record.Limit))
-			}
-			return arguments
+			return commands.appendCommand(arguments, record, ttl)
 		},
 		handleReply: func(_ int, reply client.Reply) {
 			if reply.Kind == client.KindSimpleString {
@@ -179,9 +171,16 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 		return r.forEachBatch(ctx, selected, batchSteps{
 			prepare: func(current *batch) error {
 				current.records = r.selectUnsubmittedRecords(current.records)
+				current.writes = make([]Record, 0, len(current.records))
+				for _, record := range current.records {
+					if _, isExpired := r.computeTTL(&record); !isExpired && record.Unsupported == "" {
+						commands.assignSequence(&record)
+						current.writes = append(current.writes, record)
+					}
+				}
 				return r.logWrites(current.records, markerSubmitted, func(*importState) { noteSubmitted(current) })
 			},
-			process: func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) },
+			process: func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.writes) },
 			finish: func(current *batch) error {
 				addProgress(len(current.records))
 				r.result.CreatedCount = createdCount.Load()
@@ -266,7 +265,6 @@ func (r *importRun) reportUncertainKeys(ctx context.Context) error {
 
 func (r *importRun) compareBatch(ctx context.Context, current *batch) error {
 	current.outcomes = make([]Outcome, len(current.records))
-	storesLimits := true
 	reader := executor{
 		store: r.Store, timeout: r.Timeout,
 		appendArguments: func(arguments [][]byte, record *Record) [][]byte {
@@ -276,7 +274,7 @@ func (r *importRun) compareBatch(ctx context.Context, current *batch) error {
 			if record.IsHash {
 				return append(arguments, []byte("HGETALL"), []byte(record.Key))
 			}
-			if record.hasOwnLimit() || record.Limit != "" && storesLimits {
+			if record.Limit != "" {
 				return append(arguments, wordBalance, []byte(record.Key))
 			}
 			return append(arguments, wordGet, []byte(record.Key))
@@ -285,12 +283,7 @@ func (r *importRun) compareBatch(ctx context.Context, current *batch) error {
 			current.outcomes[index] = r.compareValue(&current.records[index], reply)
 		},
 	}
-	err := reader.executeAll(ctx, current.records)
-	// During an upgrade, a shard that lacks BALANCE has no limit that differs from its value.
-	if storesLimits = !hasErrorPrefix(err, "ERR unknown command", "ERR unsupported feature version"); !storesLimits {
-		err = reader.executeAll(ctx, current.records)
-	}
-	if err != nil {
+	if err := reader.executeAll(ctx, current.records); err != nil {
 		return err
 	}
 	reader.appendArguments = func(arguments [][]byte, record *Record) [][]byte {

@@ -1,6 +1,6 @@
 // Package migrate imports keys into a running cluster. Its subpackages read CSV files and Redis servers, and export.
 //
-// An import only creates keys (SET NX). A write that is resent, resumed or repeated thus never changes a
+// An import only creates keys. A write that is resent, resumed or repeated thus never changes a
 // balance (journal/import-export.md).
 package migrate
 
@@ -27,9 +27,10 @@ type Record struct {
 	Line int
 	// Unsupported, unless empty, says why the key cannot be stored.
 	Unsupported string
-}
 
-func (r *Record) hasOwnLimit() bool { return r.Limit != "" && r.Limit != r.Value }
+	// sequence is set by keyWriter.
+	sequence uint64
+}
 
 // CheckLimits returns an error if the cluster would refuse a key with these sizes in bytes and this ttl.
 func CheckLimits(keySize, valueSize int, ttl time.Duration) error {

@@ -23,17 +23,21 @@ After a kill, the same command usually exits with 1 and needs the flag. After a 
 **Rejected.** `SET ... NX ID` would decide the uncertain rows and the resent writes, but only if every first attempt has the ID. 500,000 such writes with an ID of 8 bytes took 106 bytes of a node's memory each instead of 49, without the feed (one run).
 That lasts for the retention, so an import that fits today could fill a shard, which then refuses debits. It would also not cover hashes, shards below feature version 4, or a resume after the retention.
 
-A prototype wrote each row by a script that first sets the row's bit in a marker key of the same slot. The key of `TestKnownIssueResentWriteRecreatesADeletedKey` then stayed deleted.
+A prototype wrote each row by a script that first sets the row's bit in a marker key of the same slot. A deleted key then stayed deleted.
 But a million keys took 28.9 s instead of 13.9 to 15.6 (one run), and `TestImportContinuesThroughFailovers` found 16,384 additional keys. Even if removed at the end, they would reach the feed, and each export and backup taken meanwhile.
 Scripts also need feature version 4 and may change only 1 MiB, so imports during an upgrade, or of the largest values, would fail.
 
 **Not built.** The change feed could show a deletion before the resend, but not stop a delayed first attempt from executing after the resend and a deletion.
 
-**Open.** Within one run, a write with a lost reply is resent, and recreates a key that was deleted between the attempts. A write that never executed and one whose key was deleted leave the same keys and the same error.
-So the importer must either store something with each write, as both rejected fixes do, or not resend, and then every failover fails the import.
+**Resent writes.** Within one run, a write with a lost reply was resent, and recreated a key that was deleted between the attempts. A write that never executed and one whose key was deleted leave the same keys and the same error, so the cluster must store something.
 
-A state file of 0.4.0 is ignored if the cluster has no key of a restarted Redis, or of a CSV file whose import had recorded no batch.
+Each run now draws an ID, and numbers its writes to each slot. `IMPORTKEY` executes a number once. The used numbers of a run and a slot are one record among the request IDs, so they move and are restored with the slot, and cost about 1 MiB for a whole cluster, whatever the size of the import. The command also replaced the Lua script for hashes.
+
+The record holds ranges, not only the highest number, because up to 32 batches are in flight and are resent in any order. One command for each batch and slot was rejected: a batch has 1.6 keys in a slot that it touches, so that saves little, and a slot with large values would need splitting.
+The numbers do not decide the uncertain rows of a killed run, because `SCAN` returns another order the next time.
+
+**Open.** A state file of 0.4.0 is ignored if the cluster has no key of a restarted Redis, or of a CSV file whose import had recorded no batch.
 The files and the keys are then those of a first import from another source, which must succeed.
 
 **Test.** `TestNoRepeatRecreatesADeletedKey`, `TestFailedSourceLeavesNoUncertainKey`, `TestKeyThatTheSourceRepeatsIsNotRecreated`, `TestStateOfRelease040IsNotOfAServerThatWasRunning` and `TestStateOfRelease040AppliesAfterARestore`. The two tests that kill an import now pass the flag, with the same assertions.
-`TestKnownIssueResentWriteRecreatesADeletedKey` and `TestKnownIssueStateOfRelease040IsIgnoredIfAllKeysWereDeleted` show the open cases.
+`TestResentWriteRecreatesNoDeletedKey` and `TestImportWriteExecutesOnceInAnyOrderAcrossAMoveAndARestart` cover resends. `TestKnownIssueStateOfRelease040IsIgnoredIfAllKeysWereDeleted` shows the open case.

@@ -20,8 +20,8 @@ An outage or a partition between the release and the activation cannot cancel th
 
 **Cost.** Each status of a released move reads those raises, and `Activate` can have 256 KiB instead of 128 KiB.
 
+The status must fit one response of 1 MiB, so that left raises beyond 256 KiB with their earlier offset. From feature version 6, the raises of an open hold [have no expiry time](hold-outlasts-its-request-ids.md), and no offset affects them. The two fixes above now serve only the lists of version 5.
+
 ## Open
 
-The status must fit one response of 1 MiB, and `Activate` one step. So raises beyond 256 KiB, of which the remainder takes up to half, keep their earlier offset. That needs over about 1,000 raises on the holds that changed just before the release. A fix needs a further step between `Release` and `Activate`.
-
-Test: `TestKnownIssueDelayedActivationForgetsRaisesAboveTheRemainderLimit`.
+The limit still applies to a hold with over 1,000 raises from before the upgrade, if the move's remainder has its first change after the upgrade.

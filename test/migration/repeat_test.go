@@ -299,7 +299,7 @@ func (c *lossyConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func TestKnownIssueResentWriteRecreatesADeletedKey(t *testing.T) {
+func TestResentWriteRecreatesNoDeletedKey(t *testing.T) {
 	const key = "card:1"
 	f := startFixture(t, testcluster.Options{ReplicaCount: 1})
 	var isDeleted atomic.Bool
@@ -324,10 +324,11 @@ func TestKnownIssueResentWriteRecreatesADeletedKey(t *testing.T) {
 	defer store.Close()
 	options := f.buildOptions(0)
 	options.Store = store
-	_, err = migrate.RunImport(t.Context(), openFile(t, f.writeFile("cards.csv", key+",100\n")), options)
+	result, err := migrate.RunImport(t.Context(), openFile(t, f.writeFile("cards.csv", key+",100\n")), options)
 	require.NoError(t, err)
 	require.True(t, isDeleted.Load())
-	f.requireValue(key, "100") // The correct result is a missing key.
+	require.EqualValues(t, 1, result.Counts[migrate.OutcomeMissing])
+	require.Zero(t, f.countKeys())
 }
 
 // buildOptions returns those of an import into a cluster that init has created.

@@ -115,10 +115,26 @@ func (c *cluster) consumeRecord(record *kv.FeedRecord) {
 			}
 			f.decisions[id] = outcome{kind: change.Kind, integer: change.Integer, isApproved: change.IsApproved}
 		}
+		c.checkChangeOfHold(record, &change)
 		for index := range change.Effects {
 			if effect := &change.Effects[index]; effect.Kind.IsKeyEffect() {
 				c.consumeEffect(record, effect)
 			}
+		}
+	}
+}
+
+// checkChangeOfHold verifies that a raise, capture or void is not forgotten before the hold that it has changed (P7).
+// No run lasts for the retention, so it compares their lifetimes. Records have a timestamp from raft.FeatureVersionPinnedIDs.
+func (c *cluster) checkChangeOfHold(record *kv.FeedRecord, change *kv.FeedChange) {
+	holdIndex := slices.IndexFunc(change.Effects, func(effect kv.FeedEffect) bool { return effect.Kind == kv.EffectPutHold && !effect.IsRaiseCursor() })
+	if holdIndex < 0 || record.Timestamp == 0 {
+		return
+	}
+	for _, effect := range change.Effects {
+		if effect.Kind == kv.EffectPutPayment && effect.HasTTL {
+			c.reportViolation(CheckFeed, "record %v remembers the request ID %q for %v, although its hold %q is open, and may be postponed",
+				record.ID, effect.RequestID, effect.TTL, change.Effects[holdIndex].RequestID)
 		}
 	}
 }

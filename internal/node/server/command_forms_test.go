@@ -26,7 +26,7 @@ var sampleCommands = strings.Split(`get b, mget b {b}text, exists b, touch b, st
 	`debit b 1 new, debit {b}card 10 swipe, credit b 1 new, authorize 1 b 5 new HOLD 60, capture {b}card order 5 new, void {b}card order new, `+
 	`void {b}card unknown new, setlimit b 500 new, balance {b}card, outcome {b}card order, holds {b}card 0, `+
 	`getrange {b}text 0 1, substr {b}text 0 1, getbit b 2, setbit b 99 1, getdel b, getex b EX 60, getset b 1000, msetnx {b}new 1, append b 0, setrange b 3 0, `+
-	`incrbyfloat b 0.5, rename b {b}new, renamenx b {b}new, copy b {b}new, `+
+	`importkey {b}new run 0 0 60000 STRING 5 9, importkey {b}new run 0 0 0 HASH f 1, incrbyfloat b 0.5, rename b {b}new, renamenx b {b}new, copy b {b}new, `+
 	`hget {b}hash f, hmget {b}hash f g, hgetall {b}hash, hkeys {b}hash, hvals {b}hash, hlen {b}hash, hexists {b}hash f, hstrlen {b}hash f, hscan {b}hash 0, `+
 	`hrandfield {b}hash, hset {b}hash g 2, hmset {b}hash g 2, hsetnx {b}hash g 2, hdel {b}hash f, hincrby {b}hash f 9, hincrbyfloat {b}hash f 0.5`, ", ")
 
@@ -119,7 +119,7 @@ func TestEveryFormOfACommandMeetsTheRulesOfTheBareOne(t *testing.T) {
 
 func compareCommandForms(t *testing.T, condition, text string) {
 	row, shard := findCommand([]byte(strings.Fields(text)[0])), startSampleShard(t, condition)
-	hasRequestID := row.hasRequestID || strings.Contains(text, " ID ")
+	hasRequestID := row.hasRequestID || strings.Contains(text, " ID ") || row.name == "importkey"
 	original, originalSize := shard.describeData()
 	expected := shard.executeCommands(text)
 	expectedData, _ := shard.describeData()

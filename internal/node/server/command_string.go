@@ -18,6 +18,7 @@ func listStringCommands() []command {
 		{name: "getex", arity: -2, role: roleWrite, keys: singleKey, parseWrite: parseGetEx, isAllowedAtMemoryLimit: true},
 		{name: "getset", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseGetSet},
 		{name: "msetnx", arity: -3, role: roleWrite, keys: keyValuePairs, parseWrite: parseMSetNX, appendResult: appendIntegerResult},
+		{name: "importkey", arity: -8, role: roleWrite, keys: singleKey, parseWrite: parseImportKey},
 		{name: "append", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newValueParser(kv.OpAppend)},
 		{name: "setrange", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetRange},
 		{name: "getbit", arity: 3, role: roleRead, keys: singleKey, read: readBit, readsOnlyValues: true},

@@ -78,7 +78,7 @@ func (s *State) loadRaisedHold(command *Command) *storedPayment {
 	s.loadRequestID(newRequestName(command.Keys[0], command.TargetID), hold)
 	switch {
 	case raise.outcome != outcomeApproved:
-	case !hold.isOpenHold || hold.kind == kindRaise:
+	case !hold.isOpenHold || hold.kind.isCursor():
 		raise.outcome, raise.Status = outcomeNoHold, hold.getStatus()
 	case !slices.EqualFunc(raise.charges, hold.charges, haveSameKeyAndRole):
 		raise.outcome = outcomeOtherKeys
@@ -201,7 +201,11 @@ func (s *State) storeAuthorization(command *Command, charged *storedPayment) {
 		if command.TTL > 0 {
 			charged.expiry = max(charged.expiry, s.computeKeyExpiry(command.TTL))
 		}
-		if charged != current && s.version >= raft.FeatureVersionCorrections && s.hasExtendedRecords() {
+		switch {
+		case charged == current:
+		case s.shouldPin(charged):
+			s.pinChange(charged)
+		case s.version >= raft.FeatureVersionCorrections && s.hasExtendedRecords():
 			s.linkRaise(current, charged, time.Duration(charged.expiry-previousDeadline), command.Retention)
 		}
 		if s.putHold(charged); charged == current {
@@ -212,7 +216,7 @@ func (s *State) storeAuthorization(command *Command, charged *storedPayment) {
 	default:
 		current.Status = StatusApproved
 	}
-	s.putPayment(current, command.Retention)
+	s.putChange(current, command.Retention)
 }
 
 var reasons = [outcomeLimit]Reason{

@@ -31,7 +31,7 @@ func (s *State) captureHold(command *Command) {
 		}
 		s.settlePayment(hold, plan, command)
 	}
-	s.putPayment(&s.current, command.Retention)
+	s.putChange(&s.current, command.Retention)
 }
 
 func (s *State) voidPayment(command *Command) {
@@ -53,7 +53,7 @@ func (s *State) voidPayment(command *Command) {
 	default:
 		s.settlePayment(target, target.planVoid(command.Amount), command)
 	}
-	s.putPayment(current, command.Retention)
+	s.putChange(current, command.Retention)
 }
 
 // planVoid returns the settlement that releases or reverses at most maxAmount.
@@ -85,13 +85,16 @@ func (s *State) voidRaise(command *Command) {
 		!s.settlePayment(hold, settlement{released: min(command.Amount, remainder, hold.Held), status: StatusHeld}, command) {
 		return
 	}
+	if s.current.isPinned { // That may have pinned the raise too, or made it a cursor.
+		s.loadPayment(raise.requestName, raise)
+	}
 	if raise.Released += s.current.Released; command.Amount >= remainder {
 		raise.Status = StatusVoided
 	}
 	if s.current.Status = raise.Status; raise.isOpenHold {
 		s.putHold(raise)
 	} else {
-		s.putPayment(raise, command.Retention)
+		s.putChange(raise, command.Retention)
 	}
 }
 
@@ -102,8 +105,8 @@ func (s *State) executeExpireHold(command *Command) Result {
 	if !hold.isOpenHold || hold.expiry > s.keys.now.value && !defect.ExpiryIgnoresDeadline {
 		return newIntegerResult(0)
 	}
-	if hold.kind == kindRaise {
-		s.continueRaiseExtension(hold, command)
+	if hold.kind.isCursor() {
+		s.continueListPass(hold, command)
 		return newIntegerResult(0)
 	}
 	s.current.resetFields(kindVoid)

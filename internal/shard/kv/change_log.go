@@ -43,6 +43,7 @@ func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
 	}
 	s.version = version
 	s.enableExtendedRecords()
+	s.enablePinning()
 	switch log := &s.changes; {
 	case version < raft.FeatureVersionTransactions:
 		*log = changeLog{}

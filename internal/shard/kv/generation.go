@@ -52,7 +52,7 @@ func (s *State) hasExtendedRecords() bool { return s.lastGeneration.value != noG
 // raft.FeatureVersionCorrections or above, and otherwise raft.FeatureVersionBase.
 func FindSnapshotVersion(firstChunk []byte) (version raft.FeatureVersion, err error) {
 	err = decodeChunk(firstChunk, func(record *Record) error {
-		if record.Timestamp != 0 {
+		if record.Timestamp != 0 || record.lastGeneration >= firstPinningGeneration {
 			version = raft.FeatureVersionCuts
 		} else if record.lastGeneration != noGeneration {
 			version = raft.FeatureVersionCorrections
@@ -64,7 +64,7 @@ func FindSnapshotVersion(firstChunk []byte) (version raft.FeatureVersion, err er
 
 // enableExtendedRecords waits for the end of an export, because only StepOpen checks the feature version of the target.
 func (s *State) enableExtendedRecords() {
-	if !s.hasExtendedRecords() && s.version >= raft.FeatureVersionCorrections && (s.slots == nil || s.slots.Move.Phase != PhaseExporting) {
+	if !s.hasExtendedRecords() && s.version >= raft.FeatureVersionCorrections && !s.isExporting() {
 		// The offset keeps collisions improbable in data that a tool of release 0.4.0 has restored without lastGeneration.
 		s.observeGeneration(firstSerialGeneration + Generation(s.GetHash()>>32))
 	}

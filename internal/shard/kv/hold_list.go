@@ -46,7 +46,7 @@ func (s *State) ListHolds(key []byte, cursor uint64, count int, visit func(*Hold
 				s.holds.isCorrupt = true
 				return false
 			}
-			if stored.kind != kindRaise {
+			if !stored.kind.isCursor() {
 				visit(s.describeHold(stored))
 				count--
 			}

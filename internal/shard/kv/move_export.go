@@ -58,6 +58,7 @@ func NewSlotExport(id MoveID, exportID uint64, chunkSize int, firstChunk []byte)
 		switch record.Kind {
 		case RecordHeader:
 			export.complete[0].SourceTime, export.complete[0].LastGeneration = record.Time, record.lastGeneration
+			export.complete[0].HasPinnedIDs = record.lastGeneration >= firstPinningGeneration
 		case recordFeedHeader:
 			export.complete[0].Position.RecordCount = record.feedHeader.endCount
 		}

@@ -2,10 +2,10 @@ package kv
 
 import "bytes"
 
-// maxExportedRemainderSize bounds the remainder of ExportSlotStatus, which must fit the admin API of release 0.4.0.
+// maxExportedRemainderSize bounds the remainder of ExportSlotStatus, which must fit one response of the admin API.
 const maxExportedRemainderSize = 2 * MaxRemainderSize
 
-// ExportSlotStatus is GetSlotStatus for a mover. After a release, its Remainder also rewrites the raises of each hold in it,
+// ExportSlotStatus is GetSlotStatus for a mover. After a release, its Remainder also rewrites the unpinned raises of each hold in it,
 // and its ReleaseTime is the current log time, at which those were read. The caller must call CheckIntegrity.
 //
 // A delay of StepActivate raises the time offset of the remainder. Its holds would otherwise outlast their raises,
@@ -33,7 +33,7 @@ func (s *State) ExportSlotStatus() SlotStatus {
 // appendRaiseEffects appends an effect for each raise of an open hold, from the newest, up to maxExportedRemainderSize.
 func (s *State) appendRaiseEffects(buffer, owner, holdID []byte) []byte {
 	var hold, raise storedPayment
-	if !s.loadPayment(newRequestName(owner, holdID), &hold) || !hold.isOpenHold || hold.kind == kindRaise {
+	if !s.loadPayment(newRequestName(owner, holdID), &hold) || !hold.isOpenHold || hold.kind.isCursor() || s.isListPinned(&hold) {
 		return buffer
 	}
 	for id := bytes.Clone(decodeRaiseList(hold.payload).lastID); len(id) > 0; id = bytes.Clone(raise.charges[0].key) {

@@ -63,12 +63,3 @@ func TestRaisesOutlastTheirHoldAfterADelayedActivation(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownIssueDelayedActivationForgetsRaisesAboveTheRemainderLimit(t *testing.T) {
-	move, hold, raises := startRaisedMove(t, 10_000)
-	move.target.advanceTime(3 * holdDuration)
-	move.activateSlots()
-	require.Equal(t, StatusHeld, getStatus(move.target.State, hold))
-	require.EqualValues(t, 1, move.target.runCommand(newSettlement(OpVoid, raises[len(raises)-1000])).Payment.Released)
-	require.Zero(t, move.target.runCommand(newSettlement(OpVoid, raises[0])).Payment.Released, "the correct result is 1")
-}

@@ -79,8 +79,10 @@ type MoveStep struct {
 	ReservedSize int64
 	Data         []byte
 	Target       MoveTarget
-	// LastGeneration is that of the source's snapshot. Unless it is 0, the step needs raft.FeatureVersionCorrections.
+	// LastGeneration is that of the source's snapshot. It decides the feature version that the step needs.
 	LastGeneration Generation `json:",omitempty"`
+	// HasPinnedIDs is not part of the command. It makes a leader of release 0.5.0, which cannot tell that from LastGeneration, refuse the request body.
+	HasPinnedIDs bool `json:",omitempty"`
 	// Timestamp is at least that of the entry of another shard that has caused the step, or 0. It is not part of the command:
 	// the leader makes it the ClockSettings.Floor of the entry. Release 0.5.0 refuses a request body that has the field.
 	Timestamp Timestamp `json:",omitempty"`
@@ -102,9 +104,8 @@ func (m *MoveStep) AppendCommand(buffer []byte) []byte {
 func getMoveStepVersion(encoded []byte) raft.FeatureVersion {
 	var command Command
 	if DecodeCommand(encoded, &command) == nil {
-		if step, _ := decodeMoveStep(command.Expected); step.LastGeneration != noGeneration {
-			return raft.FeatureVersionCorrections
-		}
+		step, _ := decodeMoveStep(command.Expected)
+		return step.LastGeneration.getRequiredVersion()
 	}
 	return raft.FeatureVersionMoves
 }

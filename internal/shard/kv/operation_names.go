@@ -6,7 +6,7 @@ import (
 )
 
 var operationNames = [len(operations)]string{
-	OpSet: "set", OpSetOnce: "set", OpSetBalance: "set", OpMSet: "mset", OpDel: "del", OpDelIfEq: "delifeq", OpIncrBy: "incrby",
+	OpSet: "set", OpSetOnce: "set", OpSetBalance: "set", OpImportKey: "set", OpMSet: "mset", OpDel: "del", OpDelIfEq: "delifeq", OpIncrBy: "incrby",
 	OpExpire: "expire", OpPersist: "persist", OpDebit: "debit", OpCredit: "credit", OpTransaction: "exec",
 	OpAuthorize: "authorize", OpCapture: "capture", OpVoid: "void", OpSetLimit: "setlimit",
 	OpHashSet: "hset", OpHashSetIfAbsent: "hsetnx", OpHashDelete: "hdel", OpHashIncrBy: "hincrby", OpHashIncrByFloat: "hincrbyfloat",

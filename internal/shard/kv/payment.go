@@ -55,7 +55,7 @@ type payment struct {
 	// fingerprint distinguishes a repeat from another command with the same request ID.
 	fingerprint uint32
 	charges     []charge
-	// payload is the hold ID of a raise, the value that a SET has returned, or the raiseList of a hold.
+	// payload is the value that a SET has returned, the changeList of a hold, or links of that list (getListLinks).
 	payload []byte
 
 	// These describe the first reply. numbers holds its integers that the other fields lack.

@@ -38,9 +38,11 @@ type storedPayment struct {
 	payment
 	requestName
 	// isOpenHold is true if the payment is in State.holds. expiry is then the deadline of the hold.
-	// With kindRaise, the payment is a cursor (maxExtendedRaiseCount).
+	// The payment may be a cursor instead (paymentKind.isCursor).
 	isOpenHold bool
-	expiry     raft.LogTime
+	// isPinned is true if the payment is in State.payments without an expiry time.
+	isPinned bool
+	expiry   raft.LogTime
 }
 
 // loadRequestID finds name in any table. If it returns false, stored is an empty payment with that name.
@@ -67,6 +69,7 @@ func (s *State) loadPayment(name requestName, stored *storedPayment) (found bool
 		encoded, found = s.payments.readValue(&lookup), lookup.isLive
 		_, stored.expiry = lookup.getVisible()
 	}
+	stored.isPinned = found && stored.expiry == noExpiry && !stored.isOpenHold
 	if found && stored.decodePayment(encoded, name.owner) != nil {
 		found, stored.isOpenHold, s.payments.isCorrupt = false, false, true
 	}
@@ -177,7 +180,7 @@ func (s *State) GetOutcome(key, requestID []byte) Outcome {
 	stored := &s.target
 	s.loadRequestID(newRequestName(key, requestID), stored)
 	result := Outcome{Totals: stored.Totals, Amount: stored.amount, Command: commandNames[stored.kind]}
-	if result.Status, result.Held = stored.getStatus(), 0; stored.isOpenHold {
+	if result.Status, result.Held = stored.getStatus(), 0; stored.isOpenHold && !stored.kind.isCursor() {
 		result.Held = s.describeHold(stored).Held
 	}
 	return result

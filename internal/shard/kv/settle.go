@@ -69,11 +69,8 @@ func (s *State) settlePayment(target *storedPayment, plan settlement, command *C
 		}
 		effect.addKeyChange(update, link)
 	}
-	if s.storeUpdates(); plan.status == StatusHeld {
-		s.putHold(target)
-	} else {
-		s.putPayment(target, command.Retention)
-	}
+	s.storeUpdates()
+	s.storeSettledPayment(target, before.Status, command.Retention)
 	return true
 }
 

@@ -108,7 +108,7 @@ func (r *Record) ListHolds() ([]Hold, error) {
 	for index := 0; index < len(entries) && err == nil; index++ {
 		var stored storedPayment
 		stored.id, err = entries[index].id.unpackID(new([uuidTextSize]byte)), stored.decodeHold(r.Key, &entries[index])
-		if stored.kind != kindRaise {
+		if !stored.kind.isCursor() {
 			holds = append(holds, Hold{})
 			stored.convertToHold(&holds[len(holds)-1], func(int) bool { return true })
 		}

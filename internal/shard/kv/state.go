@@ -63,6 +63,7 @@ type State struct {
 	updates                     []balanceUpdate
 	reply                       PaymentResult
 	listedHold                  Hold
+	imports                     importBuffers
 }
 
 const tableCount = 3

@@ -47,6 +47,10 @@ const (
 	FeatureVersionConfiguration = FeatureVersionTransactions
 	// FeatureVersionMoves adds the slot table and the steps that change it.
 	FeatureVersionMoves = FeatureVersionTransactions
+	// FeatureVersionPinnedIDs means that every member remembers the request IDs that changed a hold for as long as that hold.
+	FeatureVersionPinnedIDs = FeatureVersionCuts
+	// FeatureVersionImports means that every member applies the numbered writes of an import.
+	FeatureVersionImports = FeatureVersionCuts
 	// PreviousReleaseFeatureVersion is the newest version of the release from which a rolling upgrade is supported.
 	PreviousReleaseFeatureVersion = FeatureVersionConfirmedCommits
 )

@@ -1,0 +1,6 @@
+//go:build !defects
+
+package defect
+
+// SettlementOutlivedByHold is described in hold_planted.go.
+const SettlementOutlivedByHold = false
