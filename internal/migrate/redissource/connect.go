@@ -144,4 +144,3 @@ func (o Options) configureTLS(config *tls.Config) error {
 	}
 	return nil
 }
-
