@@ -9,6 +9,7 @@
 """
 
 import argparse
+import os
 import shutil
 import subprocess
 import tempfile
@@ -86,6 +87,7 @@ def measure_copies(cluster: Cluster, flags: list[str], share: float) -> None:
         print_steps(cluster, flags, f"{name}: {fill} --write-rate {count * rate} --duration {share * item_count / rate:.1f}s")
 
     def copy_cluster() -> None:
+        os.sched_setaffinity(0, range(os.cpu_count() or 1))
         for command in ["export", "backup"] * 3:
             output.mkdir()
             seconds = time_command(cluster, command, "--output", str(output / command))

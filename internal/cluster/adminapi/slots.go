@@ -31,7 +31,7 @@ type SlotReport struct {
 	IsLeader  bool              `json:"is_leader"`
 	Latencies traffic.Latencies `json:"latencies"`
 	FeedEnd   kv.FeedID         `json:"feed_end"`
-	// LastChangeID is kv.State.GetLastChangeID. It is zero from release 0.4.0.
+	// LastChangeID is kv.State.GetLastChangeID.
 	LastChangeID kv.FeedID `json:"last_change_id,omitzero"`
 	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request,
 	// and the shard awaits no reassignment.

@@ -24,6 +24,9 @@ const (
 	// HoldHeader is the first line of a file whose rows are from FormatHoldRow.
 	HoldHeader = "first_key,hold_id,charged_key,unit,held,settled,expires_at,leasekv_encoding\n"
 
+	// exportFieldCount is the number of columns of either header.
+	exportFieldCount = 8
+
 	encodingBase64 = "base64"
 	// encodingHash marks a value of formatHash. A space and encodingBase64 may follow.
 	encodingHash = "hash"
@@ -35,7 +38,7 @@ const (
 // FormatRow returns the fields of a record. balance is nil unless the value is an integer. The checksum proves to an
 // import that no program has altered the fields.
 func FormatRow(record migrate.Record, balance *kv.Balance) []string {
-	fields := []string{record.Key, record.Value, "", "", ""}
+	fields := append(make([]string, 0, exportFieldCount), record.Key, record.Value, "", "", "")
 	if record.IsHash {
 		fields[1] = formatHash(kv.Hash(record.Value))
 	}
@@ -71,7 +74,7 @@ func CountExportedRows(rows []byte) (rowCount int64, err error) {
 
 // FormatHoldRow returns the fields of one share of hold.
 func FormatHoldRow(hold *kv.Hold, share *kv.HoldShare, expiryTime time.Time) []string {
-	fields, unit, settled := []string{string(hold.Shares[0].Key), string(hold.ID), string(share.Key)}, "amount", hold.Settled
+	fields, unit, settled := append(make([]string, 0, exportFieldCount), string(hold.Shares[0].Key), string(hold.ID), string(share.Key)), "amount", hold.Settled
 	if share.IsCount {
 		unit, settled = "count", min(settled, 1)
 	}
@@ -95,7 +98,9 @@ var formulaPattern = regexp.MustCompile(`^ *[-=+@]|[;|] *[-=+@"]`)
 
 // needsEncoding is true for text that CSV does not preserve, or that a spreadsheet would evaluate as a formula.
 func needsEncoding(text string) bool {
-	isFormula := strings.ContainsAny(text, `-=+@"`) && !isDigits(strings.TrimPrefix(text, "-")) && formulaPattern.MatchString(text)
+	// The pattern is slow, and every UUID has a hyphen.
+	mayMatch := text != "" && strings.IndexByte(" -=+@", text[0]) >= 0 || strings.IndexByte(text, ';') >= 0 || strings.IndexByte(text, '|') >= 0
+	isFormula := mayMatch && !isDigits(strings.TrimPrefix(text, "-")) && formulaPattern.MatchString(text)
 	return isFormula || strings.ContainsFunc(text, isInvisible)
 }
 
@@ -107,13 +112,18 @@ func formatTime(instant time.Time) string {
 }
 
 func computeChecksum(prefix string, fields ...string) string {
-	return prefix + strconv.FormatUint(xxhash.Sum64String(strings.Join(fields, "\n"))>>32, 16)
+	text := make([]byte, 0, 256)
+	for _, field := range fields {
+		text = append(append(text, field...), '\n')
+	}
+	hash := xxhash.Sum64(text[:len(text)-1])
+	return string(strconv.AppendUint(append(text[:0], prefix...), hash>>32, 16))
 }
 
 // decodeExported completes record, whose Key, Value and Limit are the fields of a row of FormatRow. expiry joins the row's TTL and expiry time.
 func decodeExported(record *migrate.Record, held, expiry, encoding, checksum string) error {
-	fields := []string{record.Key, record.Value, record.Limit, held, encoding}
-	if checksum != "" && checksum != computeChecksum(checksumPrefix, append(fields, expiry)...) && checksum != computeChecksum(firstChecksumPrefix, fields...) {
+	fields := []string{record.Key, record.Value, record.Limit, held, encoding, expiry}
+	if checksum != "" && checksum != computeChecksum(checksumPrefix, fields...) && checksum != computeChecksum(firstChecksumPrefix, fields[:5]...) {
 		return errors.New("the row has changed since the export; if that is intended, clear its leasekv_checksum")
 	}
 	encoding, record.IsHash = strings.CutPrefix(encoding, encodingHash)

@@ -92,9 +92,12 @@ func (e exporter) writeState(ctx context.Context, state clusterState, path strin
 	if err := errors.Join(files.holds.createFile(GetHoldPath(path), csvfile.HoldHeader), files.keys.createFile(path, csvfile.ExportHeader)); err != nil {
 		return Summary{}, err
 	}
-	workers := make(chan struct{}, 2*runtime.GOMAXPROCS(0))
+	idleBuffers := make(chan *chunkBuffers, 2*runtime.GOMAXPROCS(0))
+	for range cap(idleBuffers) {
+		idleBuffers <- new(chunkBuffers)
+	}
 	err := adminclient.RunLimited(ctx, len(state.parts), e.Concurrency, func(ctx context.Context, index int) error {
-		if err := writePart(ctx, state.parts[index], files, workers); err != nil {
+		if err := writePart(ctx, state.parts[index], files, idleBuffers); err != nil {
 			return fmt.Errorf("slots %v: %w", state.parts[index].slots, err)
 		}
 		return nil

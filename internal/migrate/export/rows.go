@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"sync"
 	"time"
 
@@ -30,8 +31,8 @@ type partWriter struct {
 	mutex       sync.Mutex
 }
 
-// writePart takes an element of workers for each chunk in progress.
-func writePart(ctx context.Context, part snapshotPart, files *outputFiles, workers chan struct{}) error {
+// writePart takes an element of idleBuffers for each chunk in progress.
+func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleBuffers chan *chunkBuffers) error {
 	if len(part.slots) == 0 {
 		return nil
 	}
@@ -46,12 +47,11 @@ func writePart(ctx context.Context, part snapshotPart, files *outputFiles, worke
 				return err
 			}
 		}
-		workers <- struct{}{}
-		earlierKeys, ownKeys, chunk := previousKeys, make(chan struct{}), bytes.Clone(chunk)
-		previousKeys = ownKeys
+		buffers, earlierKeys, ownKeys := <-idleBuffers, previousKeys, make(chan struct{})
+		buffers.chunk, previousKeys = append(buffers.chunk[:0], chunk...), ownKeys
 		group.Go(func() error {
-			defer func() { <-workers }()
-			return w.writeChunk(chunk, earlierKeys, ownKeys)
+			defer func() { idleBuffers <- buffers }()
+			return w.writeChunk(buffers, earlierKeys, ownKeys)
 		})
 		return nil
 	})
@@ -76,22 +76,30 @@ type rowBlock struct {
 	itemCount int64
 }
 
-func newRowBlock() *rowBlock {
-	block := &rowBlock{}
-	block.rows = csv.NewWriter(&block.text)
-	return block
+// chunkBuffers is what one worker reuses for its chunks.
+type chunkBuffers struct {
+	chunk       []byte
+	keys, holds rowBlock
+	holdRecords []kv.Record
+}
+
+func (b *rowBlock) resetBlock() {
+	b.text.Reset()
+	b.rows, b.itemCount = csv.NewWriter(&b.text), 0
 }
 
 // writeChunk closes ownKeys once generations has the keys of this chunk and of all earlier ones, as earlierKeys is for the previous chunk.
-func (w *partWriter) writeChunk(chunk []byte, earlierKeys <-chan struct{}, ownKeys chan<- struct{}) error {
-	keys, holds, generations := newRowBlock(), newRowBlock(), map[uint64]kv.Generation{}
-	var holdRecords []kv.Record
-	err := kv.DecodeSnapshotChunk(chunk, func(record kv.Record) error {
+func (w *partWriter) writeChunk(buffers *chunkBuffers, earlierKeys <-chan struct{}, ownKeys chan<- struct{}) error {
+	keys, holds, generations := &buffers.keys, &buffers.holds, map[uint64]kv.Generation{}
+	keys.resetBlock()
+	holds.resetBlock()
+	buffers.holdRecords = buffers.holdRecords[:0]
+	err := kv.DecodeSnapshotChunk(buffers.chunk, func(record kv.Record) error {
 		switch {
 		case record.Kind != kv.RecordKey && record.Kind != kv.RecordHolds || !w.slots.Contains(record.GetSlot()):
 			return nil
 		case record.Kind == kv.RecordHolds:
-			holdRecords = append(holdRecords, record)
+			buffers.holdRecords = append(buffers.holdRecords, record)
 			return nil
 		}
 		return w.formatKey(&record, keys, generations)
@@ -102,8 +110,8 @@ func (w *partWriter) writeChunk(chunk []byte, earlierKeys <-chan struct{}, ownKe
 	}
 	<-earlierKeys
 	close(ownKeys)
-	for index := 0; index < len(holdRecords) && err == nil; index++ {
-		err = w.formatHolds(&holdRecords[index], holds)
+	for index := 0; index < len(buffers.holdRecords) && err == nil; index++ {
+		err = w.formatHolds(&buffers.holdRecords[index], holds)
 	}
 	if err != nil {
 		return err
@@ -114,9 +122,7 @@ func (w *partWriter) writeChunk(chunk []byte, earlierKeys <-chan struct{}, ownKe
 func (w *partWriter) addGenerations(generations map[uint64]kv.Generation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for hash, generation := range generations {
-		w.generations[hash] = generation
-	}
+	maps.Copy(w.generations, generations)
 }
 
 func (w *partWriter) convertTime(logTime raft.LogTime) time.Time {

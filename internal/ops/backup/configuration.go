@@ -39,7 +39,7 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) error 
 
 // checkNoGroupExisted returns ErrConfigurationLost if a responding node has evidence of a configuration group.
 func checkNoGroupExisted(ctx context.Context, client *adminclient.Client) error {
-	responses, _ := client.CollectDetails(ctx, client.GetCluster().Nodes) // Nodes may be down, or of release 0.3.0.
+	responses, _ := client.CollectDetails(ctx, client.GetCluster().Nodes) // Nodes may be down.
 	for _, response := range responses {
 		if response.HasLostGroup || response.Layout != nil && response.Layout.GroupEpoch != 0 {
 			return ErrConfigurationLost

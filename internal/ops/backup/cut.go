@@ -62,8 +62,10 @@ func (c *Cut) copyAndResolve(options Options, directory string) (err error) {
 	defer c.follower.stopReading()
 	copier := clusterCopy{Options: options, directory: directory, follower: c.follower}
 	c.slots, err = copier.copyAllSlots(ctx)
-	if c.downloads = copier.downloads; err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+	if c.downloads = copier.downloads; err != nil && errors.Is(context.Cause(ctx), errFeedGap) {
+		return context.Cause(ctx)
+	} else if err != nil {
+		return err
 	}
 	if c.Origin, err = findCommonOrigin(c.downloads); err != nil {
 		return err

@@ -30,8 +30,6 @@ type Member struct {
 	Node      topology.Node
 	Inventory replica.Inventory
 	Err       error
-	// hasUnlistedPeer is true if the node has more connections than known peers that run.
-	hasUnlistedPeer bool
 }
 
 func (m *Member) isLoading() bool { return m.Err != nil && m.Err.Error() == replica.ErrLoading.Error() }

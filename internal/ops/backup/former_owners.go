@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -55,15 +54,12 @@ func (s SlotSource) isLaterThanShard(ctx context.Context, client *adminclient.Cl
 	if status := client.GetShardStatus(ctx, s.Shard); status.IsServing { // Its leader has applied the whole log.
 		leader, _ := client.GetCluster().FindNode(status.Leader)
 		report, err := client.GetSlotReport(ctx, leader)
-		if err != nil {
-			return false, err
-		}
-		return s.isLaterThanReport(report)
+		return s.isLaterThanReport(report), err
 	}
 	// Only recover decides which log continues, with its unapplied entries.
 	mayHoldData := false
 	for _, member := range queryMembers(ctx, client, client.GetCluster().GetShardNodes(s.Shard)) {
-		if report, err := client.GetSlotReport(ctx, member.Node); err == nil && !cmp.Or(report.LastChangeID, kv.FeedBeginning).IsBefore(s.FeedEnd) {
+		if report, err := client.GetSlotReport(ctx, member.Node); err == nil && !report.LastChangeID.IsBefore(s.FeedEnd) {
 			return false, nil
 		}
 		mayHoldData = mayHoldData || member.Err != nil || hasData(member)
@@ -74,12 +70,6 @@ func (s SlotSource) isLaterThanShard(ctx context.Context, client *adminclient.Cl
 	return false, nil
 }
 
-func (s SlotSource) isLaterThanReport(report adminapi.SlotReport) (bool, error) {
-	switch {
-	case len(report.Runs) > 0 && !report.ListSlots(kv.SlotDisabled).Intersects(s.Slots):
-		return false, nil
-	case report.LastChangeID == kv.FeedID{} && report.FeedEnd.History > s.FeedEnd.History:
-		return false, fmt.Errorf("run a newer release of leasekv on the machines of shard %d", s.Shard)
-	}
-	return cmp.Or(report.LastChangeID, report.FeedEnd).IsBefore(s.FeedEnd), nil
+func (s SlotSource) isLaterThanReport(report adminapi.SlotReport) bool {
+	return (len(report.Runs) == 0 || report.ListSlots(kv.SlotDisabled).Intersects(s.Slots)) && report.LastChangeID.IsBefore(s.FeedEnd)
 }

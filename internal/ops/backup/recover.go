@@ -147,9 +147,6 @@ func (p *RecoveryPlan) chooseSeed() (err error) {
 		return fmt.Errorf("node %d has the most up-to-date log, but is not a member at revision %d: start the members that hold data, "+
 			"or stop node %[1]d to continue without its log", seed.Node.ID, layout.Revision.Number)
 	}
-	if err := checkUnlistedPeers(reachable); err != nil {
-		return err
-	}
 	awaitsRestore := !seed.Inventory.HasData && slices.ContainsFunc(reachable, func(member Member) bool { return member.awaitsRestore() })
 	if (!seed.hasLog() || awaitsRestore) && !p.options.StartsEmpty {
 		if missing := p.listUnreachable(); len(missing) > 0 && !p.options.RemovesUnreachable {

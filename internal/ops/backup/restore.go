@@ -233,7 +233,7 @@ func inspectTargets(ctx context.Context, client *adminclient.Client, shards []in
 		return nil, fmt.Errorf("%w: %w", errNotRunning, err)
 	}
 	for _, shard := range shards {
-		if err := errors.Join(checkUnlistedPeers(targets[shard].members), client.CheckConnectedPeers(targets[shard].layout)); err != nil {
+		if err := client.CheckConnectedPeers(targets[shard].layout); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}

@@ -29,13 +29,7 @@ func TestBackupIsLaterOnlyThanADisabledCopyThatLacksItsChanges(t *testing.T) {
 		for _, state := range []kv.SlotState{kv.SlotDisabled, kv.SlotServed, kv.SlotAbsent} {
 			report := adminapi.SlotReport{LastChangeID: lastChange, FeedEnd: kv.FeedID{History: 4, Number: 21}}
 			report.Runs = []kv.SlotRun{{Range: slot.Range{Last: slot.Count - 1}, State: state}}
-			actual, err := source.isLaterThanReport(report)
-			require.NoError(t, err)
-			require.Equal(t, isEarlier && state == kv.SlotDisabled, actual, "last change %v in state %v", lastChange, state)
-
-			report.LastChangeID = kv.FeedID{} // As from release 0.4.0.
-			_, err = source.isLaterThanReport(report)
-			require.Equal(t, state == kv.SlotDisabled, err != nil)
+			require.Equal(t, isEarlier && state == kv.SlotDisabled, source.isLaterThanReport(report), "last change %v in state %v", lastChange, state)
 		}
 	}
 }

@@ -3,10 +3,12 @@ package backup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // shardSurvey holds the answers of all nodes that any source lists for a shard, and the layouts that they prove.
@@ -34,8 +36,14 @@ func surveyShard(ctx context.Context, client *adminclient.Client, shard int) sha
 			known = appendMissingNodes(known, decodeLayouts(shard, memberships...)...)
 		}
 	}
-	markUnlistedPeers(ctx, client, queried)
 	return newShardSurvey(configured, queried)
+}
+
+// AwaitPeerLayouts is Client.WithPeerLayouts after two redial intervals of the peer transport, in which
+// unlisted members connect to nodes that have just started.
+func AwaitPeerLayouts(ctx context.Context, client *adminclient.Client) *adminclient.Client {
+	clock.SleepUntilDone(ctx, min(client.GetCluster().Timing.ElectionTimeout/2, 2*time.Second))
+	return client.WithPeerLayouts(ctx)
 }
 
 func newShardSurvey(configured topology.Layout, queried []Member) shardSurvey {

@@ -27,8 +27,6 @@ type bulkLoad struct {
 	initialCount int
 	// throttleStepCount is the number of steps for which the source's leader throttles writes. It has a default.
 	throttleStepCount int
-	// maxStepSize, unless 0, bounds the Data that the target accepts.
-	maxStepSize int
 }
 
 // defaultThrottleStepCount is the number of steps of 1 MiB that fit into one throttling on real nodes with a link delay of 15 ms.
@@ -56,9 +54,6 @@ func (s loadedShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	}
 	if m.remainingThrottleCount--; m.remainingThrottleCount < 0 && m.source.state.GetSlotPhase(0) == kv.PhaseExporting {
 		m.writeKeys(m.writeCount)
-	}
-	if m.maxStepSize > 0 && len(step.Data) > m.maxStepSize {
-		return false, fmt.Errorf("the step has %d bytes, which exceeds maxStepSize", len(step.Data))
 	}
 	if step.Kind == kv.StepEffects {
 		m.largestStepSize = max(m.largestStepSize, len(step.Data))
@@ -137,7 +132,7 @@ func TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling(t *testing.T) {
 	require.Zero(t, move.refusalCount)
 }
 
-// journal/bugs/move-starves-under-bulk-load.md describes the bug. Remove these three tests with their row in docs/known-issues.md.
+// journal/bugs/move-starves-under-bulk-load.md describes the bug. Remove these two tests with their row in docs/known-issues.md.
 func TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed(t *testing.T) {
 	load := bulkLoad{tag: stayingTag, valueSize: 1000, initialCount: 2 * kv.MinFeedCapacity / 1000}
 	_, err := runLoadedMove(t, load, defaultFeedCapacity)
@@ -152,12 +147,3 @@ func TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling(t *testing.T) {
 	require.ErrorIs(t, err, errStepLimit, "the correct result is nil")
 }
 
-// A node of release 0.4.0 accepts a request body of 1 MiB, in which Data is encoded in base64.
-func TestKnownIssueMoveFailsIfTheTargetRefusesTheLargestStep(t *testing.T) {
-	load := bulkLoad{tag: movingTag, writeCount: 550, valueSize: 1000}
-	_, err := runLoadedMove(t, load, defaultFeedCapacity)
-	require.NoError(t, err)
-	load.maxStepSize = 1 << 20 / 4 * 3
-	_, err = runLoadedMove(t, load, defaultFeedCapacity)
-	require.ErrorIs(t, err, kv.ErrFeedTrimmed, "the correct result is nil")
-}
