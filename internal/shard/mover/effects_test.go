@@ -146,4 +146,3 @@ func TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling(t *testing.T) {
 	_, err := runLoadedMove(t, bulkLoad{tag: movingTag, writeCount: 1, valueSize: kv.MaxRemainderSize, throttleStepCount: 1}, defaultFeedCapacity)
 	require.ErrorIs(t, err, errStepLimit, "the correct result is nil")
 }
-
