@@ -15,7 +15,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
 	"github.com/bellhaven-pay/leasekv/internal/check/bench/benchtest"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 const cardCount = 6000
@@ -156,14 +155,6 @@ func TestScansAndWatchesNoticeAMove(t *testing.T) {
 	}
 	assert.Equal(t, cardCount, len(isScanned))
 	assert.ErrorContains(t, node.Scan(ctx, nodeCursor, "", 10).Err(), "the slots of this shard have changed")
-
-	outdated := respconn.Conn{Address: leader.GetClientAddress()} // It has the handshake of the Go client of 0.3.0.
-	defer outdated.Close()
-	_, err = outdated.Execute(ctx, "INFO", "cluster", "replication")
-	require.NoError(t, err)
-	reply, err := outdated.Execute(ctx, "SCAN", "0")
-	require.NoError(t, err)
-	assert.Contains(t, string(reply.Bytes), "need the Go client of release 0.4.0")
 
 	clear(isScanned)
 	for key, err := range c.dialClient().ScanKeys(ctx, "card:*") {

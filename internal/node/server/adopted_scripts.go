@@ -20,7 +20,7 @@ func EncodeScripts() []byte {
 	return appendArgumentList(nil, scriptCache.ListSources())
 }
 
-// AdoptScripts takes a result of EncodeScripts, or nothing from a predecessor of 0.4.0.
+// AdoptScripts takes a result of EncodeScripts.
 func AdoptScripts(encoded []byte) {
 	reader := wire.NewReader(encoded)
 	for _, source := range readArgumentList(&reader) {

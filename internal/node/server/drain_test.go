@@ -37,7 +37,6 @@ func TestServerIsNotDrainedWhileTheKernelHoldsASmallReply(t *testing.T) {
 	h.waitUntil("the drain", h.server.IsDrained)
 }
 
-// A successor of 0.4.0 closes a connection whose state has unsent replies.
 func TestReplyLongAfterTheHandoverIsSentBeforeItsConnectionLeaves(t *testing.T) {
 	h, states := startHarness(t), make(chan []byte, 1)
 	client := h.connectClient()

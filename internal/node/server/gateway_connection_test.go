@@ -10,7 +10,7 @@ import (
 func TestWriteOfAGatewayCannotOvertakeAnUncertainOneOfAnEarlierTerm(t *testing.T) {
 	h := startHarness(t)
 	client := h.connectClient()
-	client.sendCommands("CLIENT SETINFO LIB-NAME leasekv-gateway", "DEBIT b 1 first")
+	client.sendCommands("CLIENT SETINFO LIB-NAME "+SerialGatewayName, "DEBIT b 1 first")
 	h.waitForProposals(1)
 	h.callOnLoop(func() {
 		h.replica.completeWrites(1, errors.New("no quorum"))

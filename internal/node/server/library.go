@@ -10,10 +10,10 @@ import (
 
 const gatewayName = "leasekv-gateway"
 
-// PipeliningGatewayName follows the name leasekv-gateway, which a node of 0.4.0 keeps.
+// PipeliningGatewayName is the library name of a gateway's connections to nodes.
 const PipeliningGatewayName = "leasekv-gateway-pipelining"
 
-// SerialGatewayName replaces PipeliningGatewayName on a connection with one write in flight. A gateway of 0.4.0 sends neither.
+// SerialGatewayName replaces PipeliningGatewayName on a connection with one write in flight.
 const SerialGatewayName = "leasekv-gateway-serial"
 
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
@@ -23,7 +23,6 @@ var libraries = map[string]session.Library{
 	"rueidis":             {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
 	"redis-py":            {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
 	"ioredis":             {DemotesMasterLate: true, RoutesMultiSeparately: true},
-	gatewayName:           {ResendsUncertainWrites: true},
 	SerialGatewayName:     {ResendsUncertainWrites: true},
 	PipeliningGatewayName: {ResendsUncertainWrites: true, ResendsLostPipelines: true},
 	"jedis":               {ResumesWrites: true, RoutesMultiSeparately: true},

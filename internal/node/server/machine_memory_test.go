@@ -198,7 +198,7 @@ func TestEveryWriteMeetsTheSameRulesInATransaction(t *testing.T) {
 }
 
 func TestOnlyAPipeliningGatewayHasNoWriteExecutedBehindOOM(t *testing.T) {
-	for name, expected := range map[string]string{"leasekv-gateway": ":1", PipeliningGatewayName: "-TRYAGAIN ..."} {
+	for name, expected := range map[string]string{SerialGatewayName: ":1", PipeliningGatewayName: "-TRYAGAIN ..."} {
 		var limited limitedReplica
 		client := startCommittingHarness(t, limited.wrapReplica).connectClient()
 		client.runScript("SET b 100 => +OK")

@@ -8,7 +8,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func TestStoredKeyOfALostSlotIsRedirected(t *testing.T) {
@@ -51,10 +50,4 @@ func TestShardWithoutSlotTableReportsItsInitialSlots(t *testing.T) {
 		h.callOnLoop(func() { h.server.SetSlotMap(slot.NewEvenMap(shardCount)) })
 		client.runScript("DBSIZE => *[initial-slots " + slots + " :1]\nSCAN 0 => *[initial-slots " + slots + " *[0 *[b]]]")
 	}
-}
-
-// A gateway of 0.4.0 takes every slot report for that of a shard whose slots may have moved.
-func TestShardWithoutSlotTableReportsNoSlotsBeforeItsFeatureVersion(t *testing.T) {
-	limited := limitedReplica{featureVersion: raft.FeatureVersionCorrections - 1}
-	startCommittingHarness(t, limited.wrapReplica).connectClient().runScript("CLIENT SLOTREPORT => +OK\nDBSIZE => :0\nSCAN 0 => *[0 *[]]")
 }

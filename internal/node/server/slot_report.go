@@ -7,7 +7,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
@@ -20,15 +19,13 @@ func (s *NodeServer) newReportingReads() map[string]*session.Command {
 }
 
 // addSlotReport states the slots that the reply covers, for routing.SplitSlotReport. A shard without a slot table
-// also states them from raft.FeatureVersionCorrections on, because the client's slot map may precede a restore into another number of shards.
+// also states them, because the client's slot map may precede a restore into another number of shards.
 func (s *NodeServer) addSlotReport(read readFunc) readFunc {
 	return func(output []byte, state *kv.State, r *session.Request) []byte {
 		label, slots, start := routing.InitialSlotsLabel, s.slots, len(output)
 		if state.HasSlotTable() {
 			status := state.GetSlotStatus()
 			label, slots = routing.SlotTableLabel, status.ListSlots(kv.SlotServed)
-		} else if s.replica.GetFeatureVersion() < raft.FeatureVersionCorrections {
-			return read(output, state, r)
 		}
 		output = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(output, 3), label), slots.String())
 		replyStart := len(output)
@@ -61,18 +58,9 @@ func isIdentityQuery(arguments [][]byte) bool {
 	return slices.EqualFunc(arguments, routing.ListIdentityArguments(), func(actual []byte, expected string) bool { return string(actual) == expected })
 }
 
-// outdatedClientRead answers the Go client of 0.3.0, which would miss the shards that its slot map lacks.
-var outdatedClientRead = session.Command{IsKeyless: true, AppendRead: func(output []byte, _ *kv.State, _ *session.Request) []byte {
-	return resp.AppendError(output, "ERR slots have moved, so SCAN and DBSIZE need the Go client of release 0.4.0 or later")
-}}
-
 func (n *nodeSession) selectRead(command *command) *session.Command {
-	switch {
-	case !command.execution.IsKeyless || n.server.reportingReads[command.name] == nil:
-	case n.reportsSlots:
+	if n.reportsSlots && command.execution.IsKeyless && n.server.reportingReads[command.name] != nil {
 		return n.server.reportingReads[command.name]
-	case n.verifiesIdentity && n.server.replica.GetState().HasSlotTable():
-		return &outdatedClientRead
 	}
 	return &command.execution
 }

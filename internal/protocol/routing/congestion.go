@@ -30,7 +30,7 @@ type congestionWindow struct {
 	recoveryCount int
 }
 
-// requestBackpressure precedes each write. It ignores the error of an earlier release, which sends no marker.
+// requestBackpressure precedes each write.
 func (c *Connection[P]) requestBackpressure() {
 	if !c.congestion.isRequested && c.deadline.nodeTime != 0 && c.inFlight.GetLength() > 0 {
 		c.congestion.isRequested = true

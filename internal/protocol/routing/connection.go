@@ -101,8 +101,7 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	case unordered.IsExit(reply):
 		c.closeConnection(errNodeExited, false)
 		return request, false
-	// A node of 0.4.0 lets a script return these as its error.
-	case c.pipeline != &c.router.writes && (unordered.IsQuorumBegin(reply) || unordered.IsQuorumEnd(reply)):
+	case unordered.IsQuorumBegin(reply) || unordered.IsQuorumEnd(reply):
 		c.lease.isQuorumReply = unordered.IsQuorumBegin(reply)
 		return request, false
 	case unordered.IsResumed(reply):
@@ -110,15 +109,9 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 			c.HandleClose(err)
 		}
 		return request, false
-	case c.deferred.IsResumingIgnored():
-		c.deferred.TakeResumed()
-		return request, false
 	case c.deferred.IsResuming():
 		request = c.deferred.TakeResumed().request
 	case next != nil && next.precedingCount == c.answeredCount:
-		if unordered.IsDeferred(reply) { // A node of 0.4.0 defers probes.
-			c.deferred.IgnoreRequest()
-		}
 		c.commands.Pop().handleReply(*reply)
 		return request, false
 	case c.inFlight.GetLength() == 0:

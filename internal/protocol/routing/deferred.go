@@ -18,7 +18,6 @@ type deferredRead[P any] struct {
 	isHedged     bool
 }
 
-// acceptUnorderedReplies ignores the error of an earlier release, which answers in order.
 func (c *Connection[P]) acceptUnorderedReplies() {
 	c.sendCommand(func(resp.Reply) {}, "CLIENT", "UNORDERED")
 }

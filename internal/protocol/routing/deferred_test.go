@@ -42,20 +42,3 @@ func TestReplicaAnswersADeferredReadThatTheLeaderCannotResume(t *testing.T) {
 		require.Less(t, s.getMaxLatency(read), maxDeferralTime+3*minCheckInterval, name)
 	}
 }
-
-func TestDeferredProbeShiftsNoReply(t *testing.T) {
-	s := newFakeShard(t, readDeadline)
-	s.runReads(time.Second)
-	socket := s.leader.sockets[0]
-	s.leader.defersReads = true
-	socket.connection.verifyLeader()
-	reads := []*fakeRequest{s.submitRequest(Read), s.submitRequest(Read)}
-	s.advanceClock(maxDeferralTime / 2)
-	for index, marker := range []string{"RESUMED 1", "RESUMED 2", "RESUMED 3"} {
-		socket.deliverFrame(resp.KindError, marker)
-		socket.deliverFrame(resp.KindBulk, "value")
-		require.Equal(t, []bool{index >= 1, index >= 2}, []bool{reads[0].isEnded, reads[1].isEnded}, marker)
-	}
-	require.False(t, socket.isClosed)
-	require.Zero(t, socket.connection.countUnanswered())
-}

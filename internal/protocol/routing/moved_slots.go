@@ -98,7 +98,7 @@ func (c *Connection[P]) reportUnlistedRedirect(redirect string) (isReported bool
 	return true
 }
 
-// requestSlotReports precedes each read of a whole shard. It ignores the error of release 0.3.0, whose slots cannot move.
+// requestSlotReports precedes each read of a whole shard.
 func (c *Connection[P]) requestSlotReports() {
 	if !c.hasSlotReports {
 		c.hasSlotReports = true

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
 )
 
 // probeResult is what a read of Shard.ProbeKey and the following INFO reveal about a node.
@@ -28,7 +27,7 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 		var result probeResult
 		isAnswered, sendTime := false, c.router.host.ReadClock()
 		c.sendCommand(func(reply resp.Reply) {
-			isAnswered = reply.Kind == resp.KindInteger || unordered.IsDeferred(&reply) // Only the holder of the lease defers.
+			isAnswered = reply.Kind == resp.KindInteger
 			result.redirect, _ = ParseMoved(reply.Bytes, c.address)
 			c.reportUnlistedRedirect(result.redirect)
 		}, "EXISTS", c.router.shard.ProbeKey)
@@ -47,7 +46,7 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 }
 
 // waitForLeader is sendProbe for a search. A node that does not lead answers without a majority, and only once it
-// knows another leader. An earlier release or another server gets sendProbe instead.
+// knows another leader. Another server gets sendProbe instead.
 func (c *Connection[P]) waitForLeader(handleResult func(probeResult)) {
 	if c.lacksLeaderWait {
 		c.sendProbe(handleResult)

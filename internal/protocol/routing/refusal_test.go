@@ -52,15 +52,3 @@ func TestWritesThatAreRefusedAfterASilenceAreResent(t *testing.T) {
 		require.Same(t, s.leader, write.answeringNode)
 	}
 }
-
-func TestErrorOfAWriteIsNoQuorumMarker(t *testing.T) {
-	s := newFakeShard(t, time.Minute)
-	s.submitRequest(PlainWrite)
-	s.advanceClock(time.Second)
-	s.pauseNode(s.leader, time.Minute)
-	for _, text := range []string{"QUORUM BEGIN", "QUORUM END"} {
-		s.submitRequest(PlainWrite)
-		_, hasResult := s.leader.sockets[0].connection.HandleReply(&resp.Reply{Kind: resp.KindError, Bytes: []byte(text)})
-		require.True(t, hasResult, text)
-	}
-}

@@ -6,7 +6,6 @@ import (
 )
 
 // UpstreamField is the field of INFO in which a gateway states its cluster. It is empty until the gateway has found that.
-// Clients of release 0.4.0 ignore it. They would take an upgraded gateway with a cluster_id for another cluster.
 const UpstreamField = "upstream_cluster"
 
 // upstreamFormat has the origin, the backup source, the epoch and the cluster ID.

@@ -25,7 +25,7 @@ const deferredMarker, resumedPrefix, throttledMarker = "DEFERRED", "RESUMED ", "
 
 const quorumBeginMarker, quorumEndMarker = "QUORUM BEGIN", "QUORUM END"
 
-// exitMarker is a true refusal for a client of 0.4.0, which takes it for the next reply. No release lets a script return that code.
+// exitMarker has a code that no script can return.
 const exitMarker = "TRYAGAIN this node is exiting, and has executed no unanswered request of this connection"
 
 // AppendExit appends the marker that follows the last reply of a connection.
@@ -95,22 +95,12 @@ type Tracker[T any] struct {
 type entry[T any] struct {
 	request    T
 	isAnswered bool
-	// isIgnored marks an entry of IgnoreRequest.
-	isIgnored bool
 }
 
 // DeferRequest takes the request whose reply was the DEFERRED marker.
 func (t *Tracker[T]) DeferRequest(request T) {
 	t.entries.Push(entry[T]{request: request})
 	t.unansweredCount++
-}
-
-// IgnoreRequest takes a DEFERRED marker whose later reply nobody needs. That reply still has a number.
-func (t *Tracker[T]) IgnoreRequest() { t.entries.Push(entry[T]{isIgnored: true}) }
-
-// IsResumingIgnored is IsResuming for a request of IgnoreRequest.
-func (t *Tracker[T]) IsResumingIgnored() bool {
-	return t.IsResuming() && t.getEntry(t.resumedNumber).isIgnored
 }
 
 // ResumeRequest takes a RESUMED marker. It returns resp.ErrProtocol unless that names an unanswered request.
@@ -130,9 +120,7 @@ func (t *Tracker[T]) IsResuming() bool { return t.resumedNumber != 0 }
 func (t *Tracker[T]) TakeResumed() T {
 	resumed := t.getEntry(t.resumedNumber)
 	request := resumed.request
-	if !resumed.isIgnored {
-		t.unansweredCount--
-	}
+	t.unansweredCount--
 	*resumed, t.resumedNumber = entry[T]{isAnswered: true}, 0
 	for ; t.entries.GetLength() > 0 && t.entries.Peek().isAnswered; t.removedCount++ {
 		t.entries.Pop()
@@ -151,7 +139,7 @@ func (t *Tracker[T]) CountRequests() int { return t.unansweredCount }
 func (t *Tracker[T]) IterateRequests() iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		for index := range t.entries.GetLength() {
-			if next := t.entries.PeekAt(index); !next.isAnswered && !next.isIgnored && !yield(&next.request) {
+			if next := t.entries.PeekAt(index); !next.isAnswered && !yield(&next.request) {
 				return
 			}
 		}

@@ -56,7 +56,7 @@ func (s *Session) findPrecedingWait(r *Request) (newest *deferredWait) {
 	return newest
 }
 
-// isProbe reports whether r may be the probe of a router. One of 0.4.0 would not count its deferral, and would misplace later replies.
+// isProbe reports whether r may be the probe of a router. Routers expect its reply in order.
 func (r *Request) isProbe() bool {
 	return len(r.Arguments) == 1 && bytes.HasPrefix(r.Arguments[0], []byte(slot.ProbeKeyPrefix))
 }
