@@ -14,9 +14,7 @@ import (
 const (
 	// scriptPermitDelay follows each step of a script before the next permit. A script must know all unapplied writes.
 	scriptPermitDelay = time.Second
-	// maxPermitRoundTrip lets a write commit well before its sender also gives it to the node.
-	maxPermitRoundTrip = 10 * time.Millisecond
-	// roundTripWindow is the time for which one such round trip counts. Busy followers answer later than their services.
+	// roundTripWindow is the time for which one short round trip counts. Busy followers answer later than their services.
 	roundTripWindow = 5 * time.Second
 )
 
@@ -33,7 +31,8 @@ type sequencing struct {
 	// isScripting is true from a step of a script, at scriptTime, until its effects are in the log and scriptPermitDelay has passed.
 	isScripting bool
 	scriptTime  clock.Instant
-	// shortRoundTripTime is the last at which the round trip was at most maxPermitRoundTrip.
+	// shortRoundTripTime is the last at which a commit's round trips took at most the maximum latency. Senders adapt their
+	// timeouts up to that.
 	shortRoundTripTime clock.Instant
 	// results collects the outcomes of this Process. index is that of the entry being applied.
 	results, reply []byte
@@ -44,7 +43,7 @@ type sequencing struct {
 func (r *Replica) updatePermit() {
 	s, host := &r.sequencing, r.options.Sequencing
 	s.isScripting = s.isScripting && (r.writes.openCount > 0 || r.now.Sub(s.scriptTime).Abs() < scriptPermitDelay)
-	if r.writes.admission.roundTrip <= maxPermitRoundTrip {
+	if commitRoundTripCount*r.writes.admission.roundTrip <= r.getMaxLatency() {
 		s.shortRoundTripTime = r.now
 	}
 	var terms raft.PermitTerms
