@@ -52,7 +52,8 @@ func newFaultCommand() *cobra.Command {
 
 Faults last until heal and accumulate, except that a disk fault replaces the previous one. Without
 isolate --clients, clients can still reach an isolated leader. Signals reach only nodes on this host.
-With --machine, --zone or --all, the faults kill, pause, lag and isolate --clients include the gateways.`,
+With --machine, --zone or --all, the faults kill, pause, lag and isolate --clients include the gateways.
+So does cut, in both directions, if --peer-machine or --peer-zone selects the peers.`,
 		Example: `  leasekv fault isolate --data-dir DIR --leader 0 --for 15s
   leasekv fault cut --data-dir DIR --machine m1 --peer-machine m2,m3 --direction out
   leasekv fault kill --data-dir DIR --zone z1 --hold --for 30s

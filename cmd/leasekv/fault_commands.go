@@ -46,7 +46,10 @@ func (f *faultFlags) newLinkRuleCommand(name, summary string, rule *faultapi.Lin
 			return err
 		}
 		rule.Peers = injector.GetNodeIDs(nodes)
-		return target.ApplyChanges(ctx, target.nodes, injector.AddLinkRule(*rule))
+		if err := target.ApplyChanges(ctx, target.nodes, injector.AddLinkRule(*rule)); err != nil || !rule.IsCut {
+			return err
+		}
+		return target.CutGateways(ctx, target.machineNames, peers.selectMachines(nodes, false))
 	})
 	peers.registerFlags(command.Flags(), "peer-", "affect the links to")
 	registerDirectionFlag(command, &rule.Direction)

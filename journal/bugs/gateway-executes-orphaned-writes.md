@@ -24,6 +24,14 @@ The client's FIN follows its unsent data, so no poll shows it. The first reply a
 
 **Tests.** `TestWritesOfAClosedConnectionDoNotOutlastTheWaitForASlotMap` and `TestWaitForTheFirstSlotMapStartsAProbe`.
 
+## A close behind other buffers
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a reload with TLS, 4,171 abandoned writes executed | The probe began at 16 KiB of unread input, more than the relay's Unix socket holds in small writes. The blocked relay also missed the reset | Any unread input starts it, and a blocked relay polls for a reset | `TestRelayPassesOnTheCloseOfAClientWithAFullSocket` |
+| By reading: more executed if the reset took over 250 ms | The probe ended by time alone | The 250 ms begin once the reply is acknowledged, which a closed socket never does | `TestProbeLastsUntilItsReplyIsAcknowledged` |
+| By reading: also in a second silence within a minute | The limit that [protects slow shards](close-probe-fails-bulk-loads.md) | A write that is answered within 250 ms lifts it | `TestSecondOutageStartsAProbe` |
+
 ## Open: the first write
 
 `abandoned_pipeline_executes_after_outage` shows it. A closed socket and a blocked sender emit the same segments until they get new data, or until their send buffer is drained. The only data that a RESP2 client accepts is the reply to its first request, which is either a result or a refusal.
@@ -35,3 +43,6 @@ So a gateway must execute that write, refuse it to live clients too, or buffer a
 | Read on during the outage | A client that blocks in its send fills any bounded buffer before it gives up |
 | Read on when the shard returns | It needs the client's whole send buffer, 4 MiB by default and more behind a proxy, for each such connection. 64 of them fill the buffers of a loop, which evicts live clients |
 | Refuse the writes of a full socket | Every bulk load would fail in an election or a slow handover |
+| Send the first byte of the expected reply | An error could then not be sent, so a live client would lose its connection |
+
+A client that sets [`CLIENT TIMEOUT`](../client-timeout.md) below its own timeout has chosen the refusal, and none of its held writes executes.

@@ -96,11 +96,15 @@ func disturbLinks(description string, rule faultapi.LinkRule) faultKind {
 
 // cutLinks drops the frames to or from peers, or every peer if there are none.
 func cutLinks(direction faultapi.Direction, peers ...topology.Node) faultKind {
-	description, ids := fmt.Sprintf("cut (%s)", direction), injector.GetNodeIDs(peers)
-	if len(ids) > 0 {
-		description += fmt.Sprintf(" from nodes %v", ids)
+	description, rule := fmt.Sprintf("cut (%s)", direction), newCutRule(direction, peers)
+	if len(peers) > 0 {
+		description += fmt.Sprintf(" from nodes %v", rule.Peers)
 	}
-	return disturbLinks(description, faultapi.LinkRule{Peers: ids, Direction: direction, IsCut: true})
+	return disturbLinks(description, rule)
+}
+
+func newCutRule(direction faultapi.Direction, peers []topology.Node) faultapi.LinkRule {
+	return faultapi.LinkRule{Peers: injector.GetNodeIDs(peers), Direction: direction, IsCut: true}
 }
 
 // isolateNodes cuts every link. Nodes on one machine belong to different shards, so this also cuts off a machine.

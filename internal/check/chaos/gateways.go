@@ -1,11 +1,16 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
@@ -16,7 +21,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// gatewayPool is a plain client that never resends. It keeps enough idle connections to spread calls over the gateways.
+// gatewayPool is a plain client that never resends. Half of its connections have a CLIENT TIMEOUT. It keeps enough idle connections to spread calls over the gateways.
 type gatewayPool struct {
 	session   *session
 	callCount atomic.Int64
@@ -34,7 +39,23 @@ func (p *gatewayPool) takeConnection() (connection *respconn.Conn) {
 		return connection
 	}
 	address, _ := cluster.FindGatewayAddress(cluster.Machines[rand.IntN(len(cluster.Machines))].Name)
-	return &respconn.Conn{Address: address, Dial: respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(cluster))}
+	connection = &respconn.Conn{Address: address, Dial: respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(cluster))}
+	if !p.session.isPlanned && rand.IntN(2) == 0 {
+		connection.Dial = addClientTimeout(connection.Dial, p.session.scaleTimeout(0.2))
+	}
+	return connection
+}
+
+func addClientTimeout(dial respconn.DialFunc, timeout time.Duration) respconn.DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		connection := respconn.Conn{Address: address, Dial: dial}
+		defer connection.Close()
+		reply, err := connection.Execute(ctx, "CLIENT", "TIMEOUT", strconv.FormatInt(timeout.Milliseconds(), 10))
+		if err != nil || reply.Kind == resp.KindError || !connection.IsOpen() {
+			return nil, cmp.Or(err, fmt.Errorf("the reply to CLIENT TIMEOUT is %q", reply.Bytes))
+		}
+		return connection.DetachSocket(), nil
+	}
 }
 
 // runCall returns the errors of client.Execute.
@@ -83,7 +104,10 @@ func (s *session) startGatewayFaults(ctx context.Context) (stop func()) {
 		faultCount, lastErr := 0, errors.New("no fault was injected into a gateway")
 		for ; runContext.Err() == nil; clock.SleepUntilDone(runContext, s.scaleTimeout(0.2)) {
 			setFaults := func(kind faultapi.GatewayFaults) error {
-				return injector.ChangeGateways(ctx, []string{machines[faultCount%len(machines)]}, func(faults *faultapi.GatewayFaults) { *faults = kind })
+				return injector.ChangeGateways(ctx, []string{machines[faultCount%len(machines)]}, func(faults *faultapi.GatewayFaults) {
+					kind.CutMachines = faults.CutMachines // They belong to the scenario.
+					*faults = kind
+				})
 			}
 			// These fail while a scenario has stopped the supervisor.
 			lastErr = setFaults(kinds[faultCount%len(kinds)])

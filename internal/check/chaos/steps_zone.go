@@ -17,6 +17,7 @@ func listZoneScenarios() []Scenario {
 		{Name: "zone-paused", Description: "likewise, paused", clusterSteps: loseLeaderZone(pauseProcess())},
 		{Name: "zone-cut", Description: "likewise, cut off from peers and from clients", clusterSteps: loseLeaderZone(cutPeersAndClients())},
 		{Name: "zone-one-way-cut", Description: "likewise, able to receive but not to send", clusterSteps: loseLeaderZone(cutLinks(faultapi.DirectionOut))},
+		{Name: "zone-link-cut", Description: "the leaders' zone loses one other zone; every gateway still reaches every leader", clusterSteps: cutZoneLink},
 	}
 	for index := range scenarios {
 		scenarios[index].localArguments = []string{"--machines", "9", "--zones", "3", "--leader-zone", leaderZone}
@@ -25,7 +26,9 @@ func listZoneScenarios() []Scenario {
 }
 
 func loseLeaderZone(kind faultKind) func(*script) {
-	return func(s *script) {
-		s.loseNodes(kind, slices.DeleteFunc(slices.Clone(s.targetNodes), func(node topology.Node) bool { return node.Zone != leaderZone }))
-	}
+	return func(s *script) { s.loseNodes(kind, s.listZoneNodes(leaderZone)) }
+}
+
+func (s *script) listZoneNodes(zone string) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(s.targetNodes), func(node topology.Node) bool { return node.Zone != zone })
 }

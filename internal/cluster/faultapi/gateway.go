@@ -11,6 +11,8 @@ type GatewayFaults struct {
 	// IsCut silently stops all traffic with clients and nodes.
 	IsCut   bool          `json:"is_cut,omitzero"`
 	LoopLag time.Duration `json:"loop_lag_ns,omitzero"`
+	// CutMachines silently stops the connections that the gateway opens to the nodes and gateways of those machines.
+	CutMachines []string `json:"cut_machines,omitempty"`
 	// IsClockStopped stops the clocks with which the gateway checks the leases of its machine's leaders.
 	IsClockStopped bool `json:"is_clock_stopped,omitzero"`
 }

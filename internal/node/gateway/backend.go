@@ -48,6 +48,8 @@ type backend struct {
 	local  *localReads
 	writes localWrites
 	links  *looplink.Pool[*request]
+	// linkRelays holds the relay with which the link to each address was dialed, or "".
+	linkRelays map[string]string
 
 	admission     readAdmission
 	lastSessionID uint64
@@ -72,7 +74,7 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{}, watchedSessions: map[*session]struct{}{},
 	}
 	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
-	b.writes.reads = b.local
+	b.writes.reads, b.linkRelays = b.local, map[string]string{}
 	b.isClockRunning = clock.NewStopDetector(clock.System{}.IsFineGrained()).IsRunning
 	b.requestSlotMap = func(address string) { b.tracker.RequestSlotMap(address) }
 	return b
@@ -152,6 +154,7 @@ func (b *backend) visitRouters(visit func(index int, router *router)) {
 // checkTimeouts runs every routing.MonitorInterval, after the checks of the shards' routers.
 func (b *backend) checkTimeouts() {
 	b.recordOutages()
+	b.checkPaths()
 	b.checkRetiredRouters()
 	b.repeatFanOuts()
 	b.verifyLocalTables()

@@ -66,14 +66,18 @@ func (r *request) hasWaitedInOutage() bool {
 
 // recordOutages runs every routing.MonitorInterval.
 func (b *backend) recordOutages() {
+	hasOutage := false
 	b.visitRouters(func(index int, router *router) {
 		if router.IsInOutage() {
-			b.shards[index].main.outageTime = b.coarseTime
+			b.shards[index].main.outageTime, hasOutage = b.coarseTime, true
 		}
 		if router.HasFailedLeader() {
 			b.shards[index].main.failureTime = b.coarseTime
 		}
 	})
+	if hasOutage {
+		b.scheduleOverdueSessions()
+	}
 }
 
 func (s *session) mayHideClose() bool {

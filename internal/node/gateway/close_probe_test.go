@@ -160,7 +160,7 @@ func TestCloseProbesKeepTheOrderAndAnswerEveryRequest(t *testing.T) {
 		} else {
 			router.UseWriteLinks(nil)
 		}
-		isWaiting := func(c *simulatedClient) bool { return !c.session.IsEmpty() }
+		isWaiting := func(c *simulatedClient) bool { return !c.session.IsEmpty() || len(c.session.timeout.expired) > 0 }
 		for step := 0; step < 8000 || slices.ContainsFunc(s.clients, isWaiting) && s.now < time.Minute; step++ {
 			for _, c := range s.clients {
 				if c.waitingOffset = c.inputOffset + unreadSize*int64(step/500%2); c.session.probe.isActive {

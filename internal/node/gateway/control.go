@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -21,12 +22,17 @@ func (g *gateway) serveSupervisor(ctx context.Context) {
 	encoder, decoder := json.NewEncoder(g.options.Supervisor), json.NewDecoder(g.options.Supervisor)
 	g.goroutines.Go(func() { g.sendHeartbeats(ctx) })
 	var faults faultapi.GatewayFaults
+	var cutRemotes []netip.AddrPort
 	for {
+		formerRemotes := cutRemotes
+		cutRemotes = g.applyCuts(faults)
 		var report adminapi.GatewayReport
 		var usersDigests []string
 		for _, w := range g.workers {
 			if w.loop.Call(ctx, func() {
 				w.loop.SetClientsCut(faults.IsCut)
+				w.loop.CutRemotes(formerRemotes, false)
+				w.loop.CutRemotes(cutRemotes, true)
 				w.backend.local.clock.setStopped(faults.IsClockStopped)
 				w.loopLag, report = faults.LoopLag, g.newReport(w)
 				usersDigests = append(usersDigests, w.server.GetUsersDigest())
@@ -69,6 +75,6 @@ func (g *gateway) newReport(w *worker) adminapi.GatewayReport {
 		"connected_clients": uint64(connections.ConnectedClients), "refused_connections": connections.RefusedConnections,
 		"answered_reads": requests.answeredReads, "answered_writes": requests.answeredWrites,
 		"refused_requests": requests.refusedRequests, "uncertain_writes": requests.uncertainWrites, "retries": requests.retries,
-		"shared_reads": requests.sharedReads,
+		"shared_reads": requests.sharedReads, "tunnels": uint64(g.options.paths.relay.CountTunnels()),
 	}}
 }

@@ -48,7 +48,7 @@ func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *rou
 	}
 	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
 		Addresses: seeds, ClusterID: g.options.ClusterID, Incarnation: g.options.Incarnation, RetryTimeout: g.options.RetryTimeout,
-		DialConnection: respconn.NewSecureDialer(respconn.DialTCP, g.options.GetCredentials),
+		DialConnection: respconn.NewSecureDialer(g.options.paths.detours.DialAddress, g.options.GetCredentials),
 	})
 	if err == nil && !tracker.HasClusterID() {
 		err = fmt.Errorf("%w: INFO of %s has no cluster_id", errSeedIsNoNode, strings.Join(seeds, ","))

@@ -13,6 +13,7 @@ import (
 func TestWorkerUsesNoNodeBeforeItHasAdoptedItsIncarnation(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.NewContext(t)
 	g := &gateway{options: Options{ListSeeds: func() ([]string, error) { return cluster.GetAddresses(), nil }, RetryTimeout: testcluster.Timeout}}
+	g.options.paths = newPaths(ctx, &g.options)
 	tracker, _, err := g.discoverCluster(ctx)
 	require.NoError(t, err)
 	connection := respconn.Conn{Address: cluster.GetAddresses()[0]}

@@ -38,6 +38,7 @@ const drainCheckInterval, maxUnmapDelay = 10 * time.Millisecond, time.Second
 func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 	g.cancelHandover()
 	g.cancelService()
+	g.options.paths.stopRelaying()
 	g.listener.Close()
 	g.postToWorkers(func(w *worker) {
 		w.isDraining = true

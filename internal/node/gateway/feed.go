@@ -14,7 +14,7 @@ import (
 // announceUser precedes each request that the node may attribute to a user. A node would end the shared
 // connection at an invalid name, such as that of another gateway, which only reads.
 func (c *nodeConnection) announceUser(user string) {
-	if user != c.user && !c.isOutdated && security.CheckUserName(user) == nil {
+	if user != c.user && security.CheckUserName(user) == nil {
 		c.user = user
 		c.SendCommand(server.UserCommand, user)
 	}

@@ -66,6 +66,7 @@ type Options struct {
 	server.Settings
 
 	localDialer *localconn.Dialer
+	paths       *paths
 }
 
 func (o *Options) applyDefaults() (err error) {
@@ -73,6 +74,9 @@ func (o *Options) applyDefaults() (err error) {
 	o.Logger, o.MaxConnections = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	if o.RetryTimeout = cmp.Or(o.RetryTimeout, routing.DefaultRetryTimeout); o.RetryTimeout < time.Second || o.RetryTimeout > MaxRetryTimeout {
 		return fmt.Errorf("the retry timeout %v must be between 1s and %v", o.RetryTimeout, MaxRetryTimeout)
+	}
+	if o.Security != nil {
+		o.MaxConnections = server.LimitRelayedConnections(o.MaxConnections)
 	}
 	if o.GetCredentials != nil && o.Security == nil {
 		return errors.New("a gateway with credentials needs a certificate and users, or its clients would have its rights")
@@ -116,6 +120,7 @@ func Run(ctx context.Context, options Options) error {
 	defer stop()
 	// The goroutines outlast ctx, because draining needs them.
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	g.options.paths = newPaths(runContext, &options)
 	defer g.waitForRelays(ctx)
 	defer g.goroutines.Wait()
 	defer cancel()

@@ -19,8 +19,6 @@ const (
 	maxUnsentSize = 256 << 10
 	// dialTimeout only ends a dial that the router has abandoned.
 	dialTimeout = routing.DefaultRetryTimeout
-	// helloCommand is spelled unlike that of any library, so that a node of 0.3.0 applies none of their rules.
-	helloCommand = "Hello"
 )
 
 // nodeConnection implements routing.Socket on the event loop. It speaks RESP3, from which either version can be derived.
@@ -32,28 +30,43 @@ type nodeConnection struct {
 	// handshakeCount replies precede the first request. The last states the node's identity.
 	handshakeCount int
 	isClosed       bool
-	// isOutdated is true for a node of 0.3.0, which can execute a write although the uncertain one before it was dropped.
-	isOutdated bool
+	// relay is the gateway through which the connection goes, or "".
+	relay string
 	// isSerial is explained at fullShardMemory.
 	isSerial bool
 	// user is the one that the feed and the audit log attribute the next request to.
 	user string
 }
 
-// DialServer implements looplink.Host. Names and credentials may block, so a goroutine looks them up.
-func (b *backend) DialServer(address string, finishDial func(*eventloop.Conn, credentials.Credentials, error) eventloop.Handler) {
+type dialHandler = func(*eventloop.Conn, credentials.Credentials, error) eventloop.Handler
+
+// DialServer implements looplink.Host.
+func (b *backend) DialServer(address string, finishDial dialHandler) {
+	b.linkRelays[address] = b.options.paths.detours.GetRelay(address)
+	b.dialAddress(address, b.linkRelays[address], finishDial)
+}
+
+// dialAddress connects through relay, unless that is empty. Names, credentials and tunnels may block, so a goroutine gets them.
+func (b *backend) dialAddress(address, relay string, finishDial dialHandler) {
 	go func() {
 		var login credentials.Credentials
 		resolved, err := b.hosts.resolveAddress(address)
 		if err == nil && b.options.GetCredentials != nil {
 			login, err = b.options.GetCredentials()
 		}
+		fd, isUnix := -1, false
+		if err == nil {
+			fd, isUnix, err = b.options.paths.preparePath(address, relay)
+		}
 		b.loop.Post(func() {
 			if err != nil {
 				finishDial(nil, login, err)
 				return
 			}
-			if fd, isLocal := b.options.localDialer.OpenSocket(address); isLocal {
+			if !isUnix {
+				fd, isUnix = b.options.localDialer.OpenSocket(address)
+			}
+			if isUnix {
 				if err := b.loop.AdoptLocalConn(fd, false, func(socket *eventloop.Conn) eventloop.Handler { return finishDial(socket, login, nil) }); err != nil {
 					finishDial(nil, login, err)
 				}
@@ -72,15 +85,18 @@ func (b *backend) DialServer(address string, finishDial func(*eventloop.Conn, cr
 // connectError is the failure of a dial that is usual, and therefore not logged.
 type connectError struct{ error }
 
+func (e connectError) Unwrap() error { return e.error }
+
 // OpenSocket implements routing.Host.
 func (s *shardRoute) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
-	c := &nodeConnection{shard: s, route: route}
-	s.backend.DialServer(route.GetAddress(), c.finishDial)
+	c := &nodeConnection{shard: s, route: route, relay: s.backend.options.paths.detours.GetRelay(route.GetAddress())}
+	s.backend.dialAddress(route.GetAddress(), c.relay, c.finishDial)
 	return c
 }
 
 func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Credentials, err error) eventloop.Handler {
 	if _, isUsual := errors.AsType[connectError](err); isUsual {
+		c.checkFailedDial(err)
 		c.route.HandleClose(err)
 	} else if err != nil {
 		c.failHandshake(err)
@@ -89,7 +105,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 		return nil
 	}
 	socket.SetStage(c.shard.backend.links.Stage)
-	c.socket, c.handshakeCount = socket, 4
+	c.socket, c.handshakeCount = socket, 3
 	if login.TLS != nil {
 		socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))
 	}
@@ -98,8 +114,7 @@ func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Cr
 		c.SendCommand(respconn.ListAuthArguments(login)...)
 	}
 	socket.InputLimit, socket.ReadsAfterRemoteClose = resp.MaxReplySize, true
-	c.SendCommand(helloCommand, "3")
-	c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
+	c.SendCommand("HELLO", "3")
 	if c.isSerial = c.shard.isFull(); c.isSerial {
 		c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", server.SerialGatewayName)
 	} else {
@@ -155,7 +170,6 @@ func (c *nodeConnection) continueHandshake(reply resp.Reply) error {
 		return err
 	}
 	info := nodeInfo(reply.Bytes)
-	c.isOutdated = info.getField("boot_id") == ""
 	if c.shard.requiresQuorum || !c.shard.backend.mayUseLease(info, c.route.GetAddress()) {
 		c.route.DisableLease()
 	}

@@ -72,8 +72,10 @@ func (r *request) handleFailure(cause error) {
 	if r.queue.leaveRouter(r, isFinished); !isFinished {
 		return
 	}
-	r.session.backend.recordTimeout(r)
-	r.session.refuseWritesBehind(r)
+	if !r.isExpired {
+		r.session.backend.recordTimeout(r)
+		r.session.refuseWritesBehind(r)
+	}
 	r.session.answerWithFailure(r, cmp.Or(r.cancelCause, cause))
 }
 
@@ -82,6 +84,11 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 	s, q := r.session, r.queue
 	if s.isClosed {
 		r.setRevoked(false)
+		return
+	}
+	if r.isExpired {
+		q.leaveRouter(r, true)
+		s.finishRequest(r)
 		return
 	}
 	s.detectOrphan(r)

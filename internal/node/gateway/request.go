@@ -45,6 +45,8 @@ type request struct {
 	startTime time.Duration
 	// routeTime is when hasStarted was set, and startDelay what was then added to startTime.
 	routeTime, startDelay time.Duration
+	// deadline, unless 0, is the end of the session's CLIENT TIMEOUT.
+	deadline time.Duration
 	// weight is the request's share of session.admittedWeight.
 	weight int
 
@@ -55,6 +57,10 @@ type request struct {
 	isSequenceable bool
 	// isUncertain is routing.Request.IsUncertain when a router last returned the request.
 	isUncertain bool
+	// isRouted is true while a router holds the request, and isInFlight while an attempt of a write awaits its reply.
+	isRouted, isInFlight bool
+	// isExpired marks a member of clientTimeout.expired.
+	isExpired bool
 	// isOutOfOrder is true if the write could not be sent when a router last asked.
 	isOutOfOrder bool
 	// isPostponed marks a read whose reply was discarded for lack of memory.

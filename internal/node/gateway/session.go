@@ -65,6 +65,7 @@ type session struct {
 	// isOrphaned is explained at maxOrphanAge.
 	isOrphaned bool
 	probe      closeProbe
+	timeout    clientTimeout
 
 	hasHadReply, requiresQuorum, isScheduled, isClosed bool
 }
@@ -95,7 +96,7 @@ func (s *session) newRequest(keySlot int, version resp.Version) *request {
 	r := s.backend.freeRequests.takeValue()
 	r.session, r.slot, r.version, r.requiresQuorum = s, keySlot, version, s.requiresQuorum
 	r.user, r.inputOffset = s.client.GetUser(), s.client.GetInputOffset()
-	r.startTime = s.arrivals.findTime(r.inputOffset, s.backend.coarseTime)
+	r.startTime, r.deadline = s.arrivals.findTime(r.inputOffset, s.backend.coarseTime), s.timeout.computeDeadline()
 	return r
 }
 
@@ -126,7 +127,7 @@ func (s *session) pushRequest(r *request) {
 
 // RunQueue implements server.Session. It calls routers, so their callbacks use scheduleRun instead.
 func (s *session) RunQueue() {
-	for s.head != nil && s.head.isAnswered {
+	for s.head != nil && (s.head.isAnswered || s.expireHead()) {
 		s.popRequest()
 	}
 	if s.head != nil && !s.client.IsOutputFull() {
@@ -174,7 +175,11 @@ func (s *session) popRequest() {
 	if isComplete {
 		s.probe.recordOutput(s.backend.coarseTime)
 	}
-	s.backend.releaseRequest(r)
+	if r.isExpired {
+		r.next, r.merger, r.reply = nil, nil, r.reply[:0]
+	} else {
+		s.backend.releaseRequest(r)
+	}
 }
 
 func (s *session) admitRequests() {
@@ -259,7 +264,10 @@ func (s *session) finishRequest(r *request) {
 		r.fanOut.finishPart()
 		return
 	}
-	r.setRevoked(false)
+	if r.setRevoked(false); r.isExpired {
+		s.releaseExpired(r)
+		return
+	}
 	r.isAnswered = true
 	s.replySize += len(r.reply)
 	if r == s.head {
@@ -269,6 +277,13 @@ func (s *session) finishRequest(r *request) {
 
 // answerWithFailure ends r without a result.
 func (s *session) answerWithFailure(r *request, cause error) {
+	if !r.isExpired {
+		s.appendFailure(r, cause)
+	}
+	s.finishRequest(r)
+}
+
+func (s *session) appendFailure(r *request, cause error) {
 	if r.isUncertain {
 		s.backend.counters.uncertainWrites++
 		r.reply = resp.AppendError(r.reply, uncertainPrefix+cause.Error())
@@ -276,24 +291,30 @@ func (s *session) answerWithFailure(r *request, cause error) {
 		s.backend.counters.refusedRequests++
 		r.reply = resp.AppendError(r.reply, refusalPrefix+cause.Error())
 	}
-	s.finishRequest(r)
 }
 
 // Close implements server.Session. The routers drop its requests when they next look at them.
 func (s *session) Close() {
 	for r := s.head; r != nil; {
-		if r.queue != nil {
-			delete(s.backend.slotQueues, s.getQueueKey(r.slot))
-		} else if r.fanOut != nil {
-			r.fanOut.abandonParts()
-		}
 		next := r.next
-		r.clearAfterClose()
+		s.abandonRequest(r)
 		r = next
+	}
+	for r := range s.timeout.expired {
+		s.abandonRequest(r)
 	}
 	s.backend.forbiddenWriteCount += s.routedWriteCount
 	delete(s.backend.watchedSessions, s)
 	*s = session{backend: s.backend, client: s.client, socket: s.socket, isClosed: true}
+}
+
+func (s *session) abandonRequest(r *request) {
+	if r.queue != nil {
+		delete(s.backend.slotQueues, s.getQueueKey(r.slot))
+	} else if r.fanOut != nil {
+		r.fanOut.abandonParts()
+	}
+	r.clearAfterClose()
 }
 
 // The remaining methods implement server.Session.

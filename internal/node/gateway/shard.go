@@ -97,6 +97,10 @@ func (*shardRoute) FailRequest(routed routedRequest, cause error) {
 	r.handleFailure(cause)
 }
 
-func (s *shardRoute) RecordRetry(routedRequest) { s.backend.counters.retries++ }
+func (s *shardRoute) RecordRetry(routed routedRequest) {
+	s.backend.counters.retries++
+	routed.Payload.isInFlight = false
+	routed.Payload.recordUncertainty(routed.IsUncertain)
+}
 
 func (s *shardRoute) RecordLeaderChange(error) { s.backend.tracker.RequestRefresh() }

@@ -86,7 +86,7 @@ func (q *slotQueue) mayStart(r *request) bool {
 // maySend reports whether the write r keeps its order on the active connection of its shard. A connection
 // that has refused a write, or has been lost, is not active.
 func (q *slotQueue) maySend(r *request) bool {
-	return r == q.head || r.previousInSlot == q.lastSent && q.connection != nil && q.connection.route.IsActive() && !q.connection.isOutdated && !q.awaitsSerialWrite()
+	return r == q.head || r.previousInSlot == q.lastSent && q.connection != nil && q.connection.route.IsActive() && !q.awaitsSerialWrite()
 }
 
 // awaitsSerialWrite reports whether no write may follow lastSent, which could get OOM and be resent.
@@ -95,7 +95,7 @@ func (q *slotQueue) awaitsSerialWrite() bool {
 }
 
 func (q *slotQueue) beginAttempt(write *request, connection *nodeConnection) {
-	q.lastSent, q.connection, q.channel = write, connection, nil
+	q.lastSent, q.connection, q.channel, write.isInFlight = write, connection, nil, true
 }
 
 // maySendOn is maySend for a channel that has returned no write.
@@ -104,7 +104,7 @@ func (q *slotQueue) maySendOn(r *request, channel *writeChannel) bool {
 }
 
 func (q *slotQueue) beginChannelAttempt(write *request, channel *writeChannel) {
-	q.lastSent, q.connection, q.channel = write, nil, channel
+	q.lastSent, q.connection, q.channel, write.isInFlight = write, nil, channel, true
 }
 
 // acceptRead reports whether the reply of source to the read r is at least as new as those before it.
@@ -118,6 +118,7 @@ func (q *slotQueue) acceptRead(r *request, source readSource) bool {
 
 // countRouted adds r to the totals if sign is 1, and removes it if sign is -1.
 func (q *slotQueue) countRouted(r *request, sign int) {
+	r.isRouted, r.isInFlight = sign > 0, false
 	if q.routedCount += sign; r.class.IsWrite() {
 		r.session.routedWriteCount += sign
 	}
@@ -144,6 +145,9 @@ func (q *slotQueue) removeRequest(r *request) {
 		q.tail = r.previousInSlot
 	} else {
 		r.nextInSlot.previousInSlot = r.previousInSlot
+	}
+	if r == q.nextStarted {
+		q.nextStarted = r.nextInSlot
 	}
 	if r == q.lastSent {
 		q.lastSent = nil

@@ -52,7 +52,7 @@ func (s *session) WatchInput() {
 
 // ExportState implements server.GatewaySession.
 func (s *session) ExportState() server.SessionState {
-	state, now := server.SessionState{IsOrphaned: s.isOrphaned}, s.backend.coarseTime
+	state, now := server.SessionState{IsOrphaned: s.isOrphaned, Timeout: s.timeout.duration}, s.backend.coarseTime
 	if s.client.MeasureWaitingInput() > 0 {
 		state.InputAge = now - s.arrivals.findTime(s.client.GetInputOffset(), now)
 		state.RefusedSlots = s.refusals.encodeSlots(s.client.GetInputOffset())
@@ -62,7 +62,7 @@ func (s *session) ExportState() server.SessionState {
 
 // ImportState implements server.GatewaySession.
 func (s *session) ImportState(state server.SessionState) {
-	if state.RefusedSlots != "" {
+	if s.SetTimeout(state.Timeout); state.RefusedSlots != "" {
 		s.refusals.addEncodedSlots(state.RefusedSlots, s.client.MeasureWaitingInput())
 	}
 	if s.isOrphaned = state.IsOrphaned; state.InputAge > 0 {

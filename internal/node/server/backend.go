@@ -83,6 +83,8 @@ type GatewaySession interface {
 	Session
 	// WatchInput follows a pause or the end of the connection's input.
 	WatchInput()
+	// SetTimeout sets that of the requests that are queued from now on. 0 removes it.
+	SetTimeout(timeout time.Duration)
 	// ExportState and ImportState continue an empty session on another event loop, or in another process.
 	ExportState() SessionState
 	ImportState(state SessionState)
@@ -92,6 +94,8 @@ type GatewaySession interface {
 type SessionState struct {
 	// InputAge is the time for which the oldest unparsed input may have waited.
 	InputAge time.Duration
+	// Timeout is that of the last SetTimeout.
+	Timeout time.Duration
 	// IsOrphaned is true if the client has closed while a request waited.
 	IsOrphaned bool
 	// RefusedSlots lists, in two bytes each, the slots for which the writes in the unparsed input follow a refused one.

@@ -44,6 +44,9 @@ func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.refusesLease = false
 	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()
+	if session, isGateway := c.session.(GatewaySession); isGateway {
+		session.SetTimeout(0)
+	}
 	if c.server.admission != nil {
 		c.beginAuthentication()
 	}

@@ -22,7 +22,7 @@ type connectionState struct {
 	// relay is nil without TLS.
 	relay   *relayState
 	session SessionState
-	// A predecessor of 0.4.0 states none of these.
+
 	areScriptsPassed, wasMultiAlone, splitsPipelines bool
 	libraryEvidence                                  libraryEvidence
 	// hasUsersRefusal is true if a usersRefusal extends to the waiting input.
@@ -33,8 +33,7 @@ type connectionState struct {
 // replies along, because that client may read nothing until it has sent its whole pipeline.
 const maxFlushDelay = time.Second
 
-// outputTag precedes the unsent replies, before the fields. It is no valid tag of a field, so that a successor
-// of 0.4.0 closes the connection instead of skipping them.
+// outputTag precedes the unsent replies, before the fields. It is no valid tag of a field.
 const outputTag = 0
 
 // connectionStateFields is read by the next release during an upgrade.
@@ -56,6 +55,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewUintField(15, evidenceKnownName, func(s *connectionState) *libraryEvidence { return &s.libraryEvidence }),
 	wire.NewBoolField(16, func(s *connectionState) *bool { return &s.splitsPipelines }),
 	wire.NewBoolField(17, func(s *connectionState) *bool { return &s.hasUsersRefusal }),
+	wire.NewUintField(20, math.MaxInt64, func(s *connectionState) *time.Duration { return &s.session.Timeout }),
 }
 
 // HandOverConnections makes each connection leave through handOver, as soon as its requests are answered.

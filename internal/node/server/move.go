@@ -52,7 +52,7 @@ func (m *Move) CancelMove() {
 // FinishMove reports whether the connection has left for target, which runs on loop. It fails while requests are unanswered.
 func (m *Move) FinishMove(target *Server, loop *eventloop.Loop) bool {
 	c := m.connection
-	if !c.isMovable() || !c.session.IsEmpty() || !c.socket.CanMove() || c.link != nil && !c.link.IsIdle() {
+	if !c.isMovable() || !c.session.IsEmpty() || c.session.HasWritesInFlight() || !c.socket.CanMove() || c.link != nil && !c.link.IsIdle() {
 		return false
 	}
 	state, sessionState := *c, c.exportSession()

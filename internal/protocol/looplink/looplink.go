@@ -46,6 +46,13 @@ func (p *Pool[P]) FlushLinks() {
 	}
 }
 
+// CloseLinkTo makes the link to address fail, if there is one.
+func (p *Pool[P]) CloseLinkTo(address string) {
+	if l := p.links[address]; l != nil {
+		l.HandleClose(nil)
+	}
+}
+
 type link[P any] struct {
 	pool    *Pool[P]
 	address string

@@ -54,14 +54,18 @@ type gatewayRoute struct {
 func (c *Connection[P]) requestGateway() {
 	c.gateway.isRequested = true
 	c.sendCommand(func(reply resp.Reply) {
-		// A missing field, as in release 0.3.0, gives 0.
 		fields := ParseInfoFields(reply.Bytes)
-		port, _ := strconv.ParseInt(fields["gateway_port"], 10, 32)
 		token, _ := strconv.ParseUint(fields["read_link_token"], 10, 64)
-		if address, isValid := joinAddress("", port, c.address); isValid {
+		if address, isValid := ParseGatewayAddress(fields, c.address); isValid {
 			c.gateway.address, c.gateway.token = address, readlink.ProcessToken(token)
 		}
 	}, "INFO", "server")
+}
+
+// ParseGatewayAddress returns that of a node's machine. fields are those of its INFO server.
+func ParseGatewayAddress(fields map[string]string, nodeAddress string) (address string, isValid bool) {
+	port, _ := strconv.ParseInt(fields["gateway_port"], 10, 32) // The port 0 is invalid.
+	return joinAddress("", port, nodeAddress)
 }
 
 // routerLinks opens the Channel of a Router.

@@ -182,11 +182,7 @@ func (r *Router[P]) CloseConnections(cause error) {
 // RetireConnections makes the next requests take new connections, without losing the reply to a write in flight.
 func (r *Router[P]) RetireConnections() {
 	for _, c := range slices.Clone(r.connections) {
-		if c.isActive {
-			c.Retire()
-		} else if !c.isRetired {
-			c.HandleClose(errUnused) // It carries only reads and probes, but could become active.
-		}
+		c.Replace()
 	}
 }
 

@@ -3,6 +3,7 @@
 package defect
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -340,6 +341,9 @@ var Switches = map[string]*bool{
 	"pending-ignores-hold-keys":  &PendingIgnoresHoldKeys,
 }
 
+// processSwitches are those that only tests with processes can detect.
+var processSwitches = map[string]*bool{"gateway-never-detours": &GatewayNeverDetours, "timeout-keeps-write": &TimeoutKeepsWrite}
+
 // addSwitches is for the initializer of a variable, which runs before init.
 func addSwitches(added map[string]*bool) bool {
 	maps.Copy(Switches, added)
@@ -351,8 +355,8 @@ func init() {
 	if name == "" {
 		return
 	}
-	enabled, found := Switches[name]
-	if !found {
+	enabled := cmp.Or(Switches[name], processSwitches[name])
+	if enabled == nil {
 		panic(fmt.Sprintf("%s=%q names no defect", EnvironmentVariable, name))
 	}
 	*enabled = true

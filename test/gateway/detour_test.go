@@ -1,0 +1,98 @@
+package gateway_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+)
+
+func waitForTunnels(t *testing.T, cluster *testcluster.Cluster, machine string, expected bool) {
+	testcluster.WaitForValue(t, strconv.FormatBool(expected), func() string {
+		status, err := cluster.Admin.GetGatewayStatus(t.Context(), machine)
+		if err != nil || status == nil || status.Report == nil {
+			return fmt.Sprint(err)
+		}
+		return strconv.FormatBool(status.Report.Counters["tunnels"] > 0)
+	})
+}
+
+func TestGatewayReachesALeaderThroughAThirdMachine(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		t.Run(fmt.Sprint("tls=", usesTLS), func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault, ReplicaCount: 3, UsesTLS: usesTLS})
+			leader := cluster.WaitForLeader(0)
+			near, relay := findFollower(cluster, leader), topology.Node{}
+			for _, node := range cluster.Topology.GetShardNodes(0) {
+				if node.ID != leader.ID && node.ID != near.ID {
+					relay = node
+				}
+			}
+			dialMachine := func(node topology.Node) *connection {
+				if !usesTLS {
+					return dialMachineGateway(t, cluster, node)
+				}
+				g := newSecuredGateway(t, cluster)
+				g.address, _ = cluster.Topology.FindGatewayAddress(node.Machine)
+				return g.dialAdmin()
+			}
+			c, leaderGateway, balance := dialMachine(near), dialMachine(leader), 1_000_000
+			c.runScript("SET card 1000000 => OK")
+			// The link to the leader's gateway takes the detour too.
+			debitUntilSequenced := func() {
+				initialCount := leaderGateway.readCounter("sequenced_writes")
+				testcluster.WaitForValue(t, "true", func() string {
+					balance--
+					c.runScript(fmt.Sprintf("DEBIT card 1 id%d => [1 %[1]d]\nGET card => %[1]d", balance))
+					return strconv.FormatBool(leaderGateway.readCounter("sequenced_writes") > initialCount+3)
+				})
+			}
+			debitUntilSequenced()
+			runFault := func(arguments ...string) {
+				output, err := testcluster.RunCommand(t, append([]string{"fault", "--data-dir", string(cluster.Directory)}, arguments...)...)
+				require.NoError(t, err, output)
+			}
+
+			runFault("cut", "--machine", leader.Machine, "--peer-machine", near.Machine)
+			debitUntilSequenced()
+			waitForTunnels(t, cluster, relay.Machine, true)
+			c.runScript("INCR counter => 1\nMULTI => OK\nINCR counter => QUEUED\nEXEC => [2]")
+
+			runFault("heal", "--machine", leader.Machine)
+			waitForTunnels(t, cluster, relay.Machine, false)
+			debitUntilSequenced()
+			c.runScript("INCR counter => 3")
+		})
+	}
+}
+
+func TestTunnelLeadsOnlyAWriterToThePortsOfTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1, UsesTLS: true})
+	testcluster.RequireSuccess(t, "user", "add", "reader", "read-only", "--data-dir", string(cluster.Directory))
+	node, g := cluster.WaitForLeader(0), newSecuredGateway(t, cluster)
+	g.address, _ = cluster.Topology.FindGatewayAddress(node.Machine)
+	command := "CLIENT TUNNEL " + node.GetClientAddress()
+
+	g.dialGateway().runScript(command + " => NOAUTH...")
+	g.dialAdmin().runScript("CLIENT TUNNEL " + node.GetAdminAddress() + " => ERR address...")
+	g.dialAdmin().runScript(command + " => ERR CLIENT TUNNEL must be the only...\nPING => PONG")
+	files, reader := adminapi.GetSecurityDirectory(cluster.Topology), g.dialGateway()
+	login, err := credentials.NewFileSource(files.GetAuthorityFile(), "reader", files.GetSecretFile("reader"))()
+	require.NoError(t, err)
+	reader.runScript("AUTH reader " + login.Secret + " => OK\n" + command + " => NOPERM...")
+
+	tunnel := g.dialAdmin()
+	tunnel.runScript(command + " => OK")
+	tunnel.Conn = tls.Client(tunnel.Conn, g.admin.ConfigureTLS(node.GetClientAddress()))
+	tunnel.runScript("GET a => NOAUTH...")
+	tunnel.runScript("AUTH admin " + g.admin.Secret + " => OK\nSET a 1 => OK\n" + command + " => ERR CLIENT TUNNEL needs a connection to a gateway")
+}
