@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
 	"github.com/bellhaven-pay/leasekv/internal/shard/sharedread"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 const (
@@ -154,7 +155,7 @@ func (s *writeStream) submitNextWrite() {
 	logged.HasExactRetention = true
 	s.writes[string(kv.AppendCommand(nil, &logged))] = attempt.write
 	write := &streamWrite{stream: s, attempt: attempt}
-	write.Write = service.Write{Grant: s.target.newestGrant, Stream: &s.stream, Command: attempt.write.encoded, Origin: write}
+	write.Write = service.Write{Grant: s.target.newestGrant, Stream: &s.stream, Write: writepolicy.NewWrite(nil, &attempt.write.command), Origin: write}
 	if s.random.drawBool(0.05) {
 		write.Deadline = s.target.node.clock.Now().Boot
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
@@ -64,10 +64,11 @@ func (l *localWrites) submitWrite(request *readlink.Request, client server.Clien
 	}
 	w := l.freeWrites.takeValue()
 	w.owner, w.sender, w.tag, w.table, w.arrivalTime = l, sender, request.Tag, table, time.Now()
-	w.Write = service.Write{Grant: table.reader.FindGrant(), Stream: &stream.Stream, Origin: w, Command: w.Command[:0], Reply: w.Reply}
+	w.Write = service.Write{Grant: table.reader.FindGrant(), Stream: &stream.Stream, Origin: w, Write: writepolicy.Write{Command: w.Command[:0]}, Reply: w.Reply}
 	if !isProbe {
 		stream.nextTag.Number = (request.Number + 1) % readlink.ProbeNumber
-		w.Command, w.User, w.Deadline = kv.AppendCommand(w.Command, &parsed.Command), parsed.User, clock.Instant(frame.Deadline)
+		w.Write.Write = writepolicy.NewWrite(w.Command, &parsed.Command)
+		w.User, w.Deadline = parsed.User, clock.Instant(frame.Deadline)
 		l.reads.sampleKeys(table, traffic.Write, parsed.Keys)
 	}
 	l.unansweredCount++

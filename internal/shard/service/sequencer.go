@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
@@ -137,8 +137,9 @@ func (s *Service) buildEntryData(g *openGrant, conditions *Conditions) (writeCou
 	}
 	for ; writeCount < q.queued.GetLength() && len(s.entryData) < fullEntrySize; writeCount++ {
 		write := *q.queued.PeekAt(writeCount)
-		if write.Deadline != 0 && conditions.Now.Boot >= write.Deadline || !write.Stream.continueWith(g.terms.ID, q.permit.Number) ||
-			kv.DecodeCommand(write.Command, command) != nil || len(command.RequestID) == 0 || len(command.Keys) == 0 || command.CopiesValue() {
+		// A permit states that the shard has no shortage.
+		if writepolicy.CheckWrite(&write.Write, writepolicy.Conditions{Now: conditions.Now.Boot}) != nil || !write.Stream.continueWith(g.terms.ID, q.permit.Number) ||
+			kv.DecodeCommand(write.Command, command) != nil || write.Class != writepolicy.Payment || len(command.Keys) == 0 || command.CopiesValue() {
 			break
 		}
 		command.Retention, command.HasExactRetention = q.permit.Retention, true
@@ -148,7 +149,7 @@ func (s *Service) buildEntryData(g *openGrant, conditions *Conditions) (writeCou
 		if q.permit.IsAnnotated && write.User != user {
 			s.entryData, user = kv.AppendUser(s.entryData, write.User), write.User
 		}
-		s.entryData, write.slot = wire.AppendBytes(s.entryData, s.output), slot.ComputeSlot(command.Keys[0])
+		s.entryData = wire.AppendBytes(s.entryData, s.output)
 	}
 	return writeCount
 }
@@ -166,6 +167,6 @@ func (g *openGrant) markCommitted(index raft.Index) {
 	q := &g.sequencer
 	for ; q.markedCount < q.sequenced.GetLength() && (*q.sequenced.PeekAt(q.markedCount)).index <= index; q.markedCount++ {
 		write := *q.sequenced.PeekAt(q.markedCount)
-		g.leader.sharedCommit.MarkSequenced(write.slot, write.index, q.lastTime)
+		g.leader.sharedCommit.MarkSequenced(write.Slot, write.index, q.lastTime)
 	}
 }

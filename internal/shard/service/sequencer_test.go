@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -54,7 +55,7 @@ func (s *sequencingTest) publishSubmission(submission raft.Submission) {
 
 func (s *sequencingTest) submitDebit() {
 	command := kv.Command{Op: kv.OpDebit, Keys: [][]byte{[]byte("card")}, RequestID: []byte("request"), Amount: 1}
-	s.leading.service.SubmitWrite(&Write{Grant: s.leader.id, Stream: new(Stream), Command: kv.AppendCommand(nil, &command)})
+	s.leading.service.SubmitWrite(&Write{Grant: s.leader.id, Stream: new(Stream), Write: writepolicy.NewWrite(nil, &command)})
 }
 
 // sequenceWrites returns the number of all writes that have been appended.

@@ -5,7 +5,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 // Write is an authorized command with a request ID. It belongs to the service from SubmitWrite until Options.FinishWrite.
@@ -13,11 +13,8 @@ type Write struct {
 	// Grant is that of the leader of the command's slot.
 	Grant  grant.ID
 	Stream *Stream
-	// Command is a result of kv.AppendCommand, with any retention. If it is empty, Status only says whether the leader has given a permit.
-	Command []byte
-	User    string
-	// Deadline, unless 0, is the time of the boot clock from which the write is declined.
-	Deadline clock.Instant
+	// Command may have any retention. If it is empty, Status only says whether the leader has given a permit.
+	writepolicy.Write
 	// Origin is for the host.
 	Origin any
 
@@ -26,7 +23,6 @@ type Write struct {
 	Reply  []byte
 
 	index raft.Index
-	slot  int
 }
 
 // Stream makes writes execute in the order of SubmitWrite, and none after one that never does. Only the service accesses it.

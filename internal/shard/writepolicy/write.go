@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -37,6 +38,15 @@ type Write struct {
 	PrecedingSize int
 	// AddsNoData is true for a write that a shard without memory still executes.
 	AddsNoData bool
+}
+
+// NewWrite describes a command with keys, which it encodes in buffer.
+func NewWrite(buffer []byte, command *kv.Command) Write {
+	write := Write{Command: kv.AppendCommand(buffer[:0], command), Slot: slot.ComputeSlot(command.Keys[0])}
+	if len(command.RequestID) > 0 {
+		write.Class = Payment
+	}
+	return write
 }
 
 // Conditions are what CheckWrite needs to know of a shard. A gateway or a service knows only Now.
