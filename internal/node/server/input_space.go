@@ -9,14 +9,16 @@ import (
 
 // Input that the shard cannot take yet stays in the sockets, so that it causes no eviction.
 const (
-	// maxWriteBacklog bounds the parsed requests behind a waiting write while memory is scarce.
-	maxWriteBacklog = 16
+	// maxWriteBacklog bounds the parsed requests behind a waiting write while memory is scarce, or minThrottledCount sessions are
+	// throttled. Otherwise one iteration parses 150,000 writes that cannot start, which costs a starved leader its term.
+	maxWriteBacklog   = 16
+	minThrottledCount = 16
 	// largeBufferInterval separates large buffers beyond the free memory, which stalled clients may hold until their eviction.
 	largeBufferInterval = 100 * time.Millisecond
 )
 
 func (c *connection) hasWriteBacklog() bool {
-	return c.session.CountBehindNextWrite() >= maxWriteBacklog && c.server.isMemoryScarce()
+	return c.session.CountBehindNextWrite() >= maxWriteBacklog && (c.server.isMemoryScarce() || c.server.backend.CountThrottled() >= minThrottledCount)
 }
 
 // limitPartialInput pauses a large incomplete request while memory is scarce, until space for all of it is reserved.

@@ -27,6 +27,7 @@ type classEvidence struct {
 	declared writepolicy.Class
 	// paymentTime is the arrival of the last payment. bulkTime is when the queue was last deep, or paced.
 	paymentTime, bulkTime clock.Instant
+	unparsedSize          int
 }
 
 // DeclareClass states that the connection carries bulk work and accepts THROTTLED markers, or that its client also sends payments.
@@ -46,7 +47,7 @@ func (s *Session) classifyWrite(r *Request) writepolicy.Class {
 		return writepolicy.Payment
 	case r.program != nil, evidence.declared == writepolicy.Payment, s.arrivalTime.Sub(evidence.paymentTime) < PaymentMemory:
 		return writepolicy.Ordinary
-	case s.queue.size > BulkSize, evidence.declared == writepolicy.Bulk:
+	case s.queue.size+evidence.unparsedSize > BulkSize, evidence.declared == writepolicy.Bulk:
 		evidence.bulkTime = s.arrivalTime
 	case s.arrivalTime.Sub(evidence.bulkTime) >= bulkMemory:
 		return writepolicy.Ordinary

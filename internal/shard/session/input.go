@@ -28,7 +28,7 @@ func (s *Session) FinishInput(inputSize, keptSize int, isPaused bool) {
 		s.measureArrival()
 		s.backlogTime = s.group.Host.Now()
 	}
-	s.hasPartialInput = keptSize > 0
+	s.hasPartialInput, s.class.unparsedSize = keptSize > 0, keptSize
 	s.RestartIdleTime()
 	s.hasArrivalTime = s.hasArrivalTime && isPaused
 }
