@@ -30,6 +30,24 @@ func TestManyThrottledWritersAreNotEvicted(t *testing.T) {
 	}
 }
 
+func TestManyThrottledWritersKeepTheirPipelinesUnparsed(t *testing.T) {
+	h := startHarness(t)
+	clients, handlers := make([]*testClient, minThrottledCount+1), make([]*connection, minThrottledCount+1)
+	for index := range clients {
+		clients[index], handlers[index] = h.connectWithHandler()
+	}
+	h.callOnLoop(func() { h.replica.maxProposalCount, h.server.sessions.RequestTimeout = 1, 2*time.Hour })
+	var requestCount int
+	for index, client := range clients {
+		client.sendCommands(slices.Repeat([]string{"SET b 1"}, 100)...)
+		h.waitUntil("a throttled writer", func() bool {
+			requestCount = handlers[index].session.CountRequests()
+			return h.server.sessions.CountThrottled() > index
+		})
+	}
+	require.LessOrEqual(t, requestCount, maxWriteBacklog+1)
+}
+
 func TestReadingFromTheSendQueueCountsAsProgress(t *testing.T) {
 	h, client, handler := startWithLargestValue(t)
 	client.sendCommands(slices.Repeat([]string{"GET b"}, 100)...)

@@ -20,6 +20,8 @@ type writeProgress struct {
 	graceEnd    clock.Instant
 	disks       []diskProgress
 	commitIndex raft.Index
+	// snapshotSize is the last written size of the snapshot in progress.
+	snapshotSize int64
 	// wakeTime is when the next Process is due. hasExcusedPause is true from a pause until the next progress.
 	wakeTime        clock.Instant
 	hasExcusedPause bool
@@ -56,6 +58,22 @@ func (r *Replica) recordCommitProgress() {
 		r.recordProgress(r.now)
 	}
 	progress.commitIndex = commitIndex
+	if r.core.IsLeader() && r.writes.waiters.GetLength() == 0 && r.core.GetBacklogSize() == 0 {
+		r.recordThrottlingProgress()
+	}
+}
+
+// recordThrottlingProgress counts the work for which the window stays closed although nothing awaits its commit: a
+// majority that answers while it applies its backlog, and the writes of an overdue snapshot.
+func (r *Replica) recordThrottlingProgress() {
+	progress := &r.writes.progress
+	if answerTime := r.writes.admission.roundTripTime; r.core.IsApplyLagging() && answerTime > progress.lastTime {
+		r.recordProgress(answerTime)
+	}
+	if task := r.snapshots.current; r.isSnapshotOverdue() && task.writtenSize != progress.snapshotSize {
+		progress.snapshotSize = task.writtenSize
+		r.recordProgress(r.now)
+	}
 }
 
 func (r *Replica) extendTimeoutForSize(now clock.Instant, size int) {
