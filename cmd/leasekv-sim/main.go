@@ -21,7 +21,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 )
 
-var errViolation = errors.New("a check failed; replay its seed with: leasekv-sim trace SEED")
+var errViolation = errors.New("a check failed; replay its seed with: leasekv-sim trace SEED, and the same flags")
 
 const (
 	serviceUsage    = "run a machine service beside each node"
@@ -39,7 +39,7 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "leasekv-sim", Short: "Simulate one shard under faults and check its promises", SilenceUsage: true}
+	root := &cobra.Command{Use: "leasekv-sim", Short: "Simulate one shard, or a whole cluster, under faults and check its promises", SilenceUsage: true}
 	root.AddCommand(newRunCommand(), newTraceCommand(), newMergeCommand())
 	return root
 }
@@ -47,12 +47,14 @@ func newRootCommand() *cobra.Command {
 func newRunCommand() *cobra.Command {
 	var sweep sim.Sweep
 	var reportPath string
+	var cluster clusterFlags
 	command := &cobra.Command{Use: "run", Short: "Run a range of seeds and report violations and the paths reached", Args: cobra.NoArgs}
 	command.Flags().Uint64Var(&sweep.FirstSeed, "first-seed", 1, "first seed of the range")
 	command.Flags().Uint64Var(&sweep.SeedCount, "seeds", 10_000, "number of seeds")
 	command.Flags().IntVar(&sweep.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
 	command.Flags().BoolVar(&sweep.Options.UsesService, "service", false, serviceUsage)
 	command.Flags().BoolVar(&sweep.Options.UsesSequencing, "sequencing", false, sequencingUsage)
+	cluster.registerFlags(command)
 	command.Flags().StringVar(&reportPath, "report", "", "also write the report to this file, as JSON for merge")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if sweep.WorkerCount < 1 || sweep.SeedCount < 1 {
@@ -63,6 +65,14 @@ func newRunCommand() *cobra.Command {
 			if err := saveReport(reportPath, sim.NewReport()); err != nil {
 				return err
 			}
+		}
+		if cluster.isEnabled {
+			program, removeProgram, err := cluster.buildProgram(command.Context())
+			if err != nil {
+				return err
+			}
+			defer removeProgram()
+			sweep.RunSeed = program.RunSeed
 		}
 		bar := progressbar.NewOptions64(int64(sweep.SeedCount), progressbar.OptionSetWriter(command.ErrOrStderr()),
 			progressbar.OptionShowCount(), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish())
@@ -79,6 +89,7 @@ func newRunCommand() *cobra.Command {
 
 func newTraceCommand() *cobra.Command {
 	var options sim.Options
+	var cluster clusterFlags
 	command := &cobra.Command{
 		Use: "trace SEED", Short: "Replay one seed and print every fault, message, event and reply", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -88,7 +99,16 @@ func newTraceCommand() *cobra.Command {
 			}
 			output := bufio.NewWriter(command.OutOrStdout())
 			options.Trace = output
-			result := sim.Run(seed, options)
+			runSeed := func(seed uint64) sim.Result { return sim.Run(seed, options) }
+			if cluster.isEnabled {
+				program, removeProgram, err := cluster.buildProgram(command.Context())
+				if err != nil {
+					return err
+				}
+				defer removeProgram()
+				program.Trace, runSeed = output, func(seed uint64) sim.Result { return program.RunSeed(seed) }
+			}
+			result := runSeed(seed)
 			fmt.Fprintf(output, "%d steps, fingerprint %016x\n", result.StepCount, result.Fingerprint)
 			if result.Violation != nil {
 				err = errors.New(result.Violation.String())
@@ -98,6 +118,7 @@ func newTraceCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.UsesService, "service", false, serviceUsage)
 	command.Flags().BoolVar(&options.UsesSequencing, "sequencing", false, sequencingUsage)
+	cluster.registerFlags(command)
 	return command
 }
 

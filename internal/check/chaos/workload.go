@@ -46,11 +46,13 @@ const (
 // workload runs concurrent readers and writers on a few keys of each shard, and records every operation.
 type workload struct {
 	session         *session
-	recorder        *history.Recorder
+	recorder        OperationRecorder
 	client          *client.Client
 	gateways        gatewayPool
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
+	// selectSender is nil unless the workload is a SampledWorkload.
+	selectSender func() Sender
 	// commonPrefix starts the keyPrefix of every shard.
 	commonPrefix string
 	// readOnlyAnswers maps each raft.NodeID to the start of the last READONLY probe that it answered.
@@ -82,7 +84,7 @@ type shardWorkload struct {
 	hasDebit    bool
 }
 
-func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, addresses []string) (*workload, error) {
+func newWorkload(ctx context.Context, s *session, recorder OperationRecorder, addresses []string) (*workload, error) {
 	connection, err := client.Dial(ctx, client.Options{Addresses: addresses, RetryTimeout: s.scaleTimeout(2), GetCredentials: adminclient.GetCredentialSource(s.cluster)})
 	if err != nil {
 		return nil, err

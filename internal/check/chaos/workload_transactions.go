@@ -20,6 +20,9 @@ var errWatchFailed = errors.Join(client.ErrNotExecuted, errors.New("EXEC returne
 
 // sendOperation sends every second operation through a gateway as a transaction.
 func (w *workload) sendOperation(ctx context.Context, operation *history.Operation) (resp.Reply, error) {
+	if w.selectSender != nil {
+		return w.selectSender()(ctx, operation)
+	}
 	if !w.session.options.UsesGateways {
 		return w.client.Execute(ctx, formatCommand(operation)...)
 	}

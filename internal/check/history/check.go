@@ -37,10 +37,7 @@ func Check(ctx context.Context, directory string, timeout time.Duration) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{
-		Run: run, Verdicts: slices.Clone(promiseTitles),
-		totals: tally{excludedProbes: map[Promise]int{}}, lostDataTimes: map[int]time.Duration{},
-	}
+	report := newReport(run)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(maxConcurrentShards, runtime.GOMAXPROCS(0)))
 	for shard := range run.Shards {
@@ -65,6 +62,10 @@ func Check(ctx context.Context, directory string, timeout time.Duration) (*Repor
 	return report, nil
 }
 
+func newReport(run *Run) *Report {
+	return &Report{Run: run, Verdicts: slices.Clone(promiseTitles), totals: tally{excludedProbes: map[Promise]int{}}, lostDataTimes: map[int]time.Duration{}}
+}
+
 // shardChecker checks the operations of one shard.
 type shardChecker struct {
 	report     *Report
@@ -78,7 +79,7 @@ func (c *shardChecker) addFinding(promise Promise, status Status, instant time.D
 	c.report.addFinding(promise, status, c.shard, instant, format, values...)
 }
 
-func (r *Report) checkShard(shard int, operations []Operation, timeout time.Duration) {
+func (r *Report) checkReplies(shard int, operations []Operation, timeout time.Duration) *shardChecker {
 	deliveries, operations := separateDeliveries(operations)
 	c := &shardChecker{report: r, shard: shard, operations: operations, timeout: timeout, totals: tally{excludedProbes: map[Promise]int{}}}
 	c.checkKeys()
@@ -86,6 +87,11 @@ func (r *Report) checkShard(shard int, operations []Operation, timeout time.Dura
 	if r.Run.HasFeedConsumer {
 		c.checkFeed(deliveries)
 	}
+	return c
+}
+
+func (r *Report) checkShard(shard int, operations []Operation, timeout time.Duration) {
+	c := r.checkReplies(shard, operations, timeout)
 	c.checkServingIntervals()
 	c.checkExclusions()
 	longestGap := c.checkReadGaps()

@@ -120,6 +120,8 @@ type Sweep struct {
 	FirstSeed, SeedCount uint64
 	WorkerCount          int
 	Options              Options
+	// RunSeed, if not nil, replaces Run and Options. The report then requires no path.
+	RunSeed func(seed uint64) Result
 	// OnResult, if not nil, is called for each run, one call at a time.
 	OnResult func(Result)
 }
@@ -127,6 +129,11 @@ type Sweep struct {
 // Run runs the seeds in parallel. If ctx ends, it reports on the runs that have started.
 func (s Sweep) Run(ctx context.Context) *Report {
 	report := NewReport()
+	if s.RunSeed == nil {
+		s.RunSeed = func(seed uint64) Result { return Run(seed, s.Options) }
+	} else {
+		clear(report.Paths)
+	}
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
@@ -137,7 +144,7 @@ func (s Sweep) Run(ctx context.Context) *Report {
 				if offset >= s.SeedCount {
 					return
 				}
-				result := Run(s.FirstSeed+offset, s.Options)
+				result := s.RunSeed(s.FirstSeed + offset)
 				mutex.Lock()
 				report.Merge(summarizeRun(s.FirstSeed+offset, result))
 				if s.OnResult != nil {

@@ -1,0 +1,194 @@
+package clustersim
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/sim"
+	"github.com/bellhaven-pay/leasekv/internal/check/simkernel"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+)
+
+const (
+	configurationDirectory = "/etc/leasekv"
+	clusterFile            = configurationDirectory + "/cluster.toml"
+	// restartDelay is RestartSec of packaging/leasekv.service.
+	restartDelay     = time.Second
+	applicationCount = 2
+	// commandTimeout exceeds the --timeout of every command.
+	commandTimeout = 5 * time.Minute
+)
+
+// machine is one of the cluster's machines.
+type machine struct {
+	*simkernel.Machine
+	// supervisor is the last one that has started.
+	supervisor          *simkernel.Process
+	runsPreviousRelease bool
+	// outageCount is the number of faults that keep the machine powered off.
+	outageCount int
+}
+
+// createCluster does the steps of an operator.
+func (r *run) createCluster() {
+	s := r.settings
+	arguments := []string{"config", "--shards", strconv.Itoa(s.ShardCount), "--replicas", strconv.Itoa(s.ReplicaCount), "--profile", s.Profile, "--rebalance-delay", "2s"}
+	if s.ReadMode != "" {
+		arguments = append(arguments, "--read-mode", s.ReadMode)
+	}
+	if s.UsesTLS {
+		arguments = append(arguments, "--tls")
+	} else {
+		arguments = append(arguments, "--allow-insecure")
+	}
+	for index := range s.MachineCount {
+		m := &machine{Machine: r.kernel.AddMachine(fmt.Sprint("m", index+1), netip.AddrFrom4([4]byte{10, 0, 0, byte(index + 1)}))}
+		m.CPUCount, m.runsPreviousRelease = s.CPUCount, s.HasPreviousRelease && (index == 0 || r.random.drawBool(0.7))
+		r.machines, arguments = append(r.machines, m), append(arguments, m.Address.String())
+	}
+	r.operator.WriteFile(clusterFile, r.requireCommand(arguments...).Output, 0o644)
+	if s.UsesTLS {
+		r.requireCommand("certs", "--config", clusterFile)
+	}
+	for _, m := range r.machines {
+		r.copyConfiguration(m.Machine)
+		r.startSupervisor(m)
+	}
+	r.requireCommand("init", "--config", clusterFile)
+	r.createUsers()
+	var err error
+	if r.cluster, err = topology.LoadCluster(clusterFile); err != nil {
+		r.failCheck(sim.CheckProcessFailure, "load the cluster file: %v", err)
+	}
+	for index := range applicationCount {
+		r.applications = append(r.applications, r.kernel.AddMachine(fmt.Sprint("app", index+1), netip.AddrFrom4([4]byte{10, 0, 1, byte(index + 1)})))
+	}
+	for _, m := range r.listHosts() {
+		r.copyConfiguration(m)
+	}
+	for _, m := range r.machines {
+		go r.restartSupervisors(m)
+	}
+}
+
+// listHosts returns the machines of the cluster and of the applications.
+func (r *run) listHosts() []*simkernel.Machine {
+	hosts := slices.Clone(r.applications)
+	for _, m := range r.machines {
+		hosts = append(hosts, m.Machine)
+	}
+	return hosts
+}
+
+// copyConfiguration copies the operator's files that target lacks. It must run on the operator's machine.
+func (r *run) copyConfiguration(target *simkernel.Machine) {
+	for directories := []string{configurationDirectory}; len(directories) > 0; directories = directories[1:] {
+		entries, _ := os.ReadDir(directories[0])
+		for _, entry := range entries {
+			if entryPath := path.Join(directories[0], entry.Name()); entry.IsDir() {
+				directories = append(directories, entryPath)
+			} else if target.ReadFile(entryPath) == nil {
+				target.WriteFile(entryPath, r.operator.ReadFile(entryPath), 0o600)
+			}
+		}
+	}
+}
+
+func (r *run) startProgram(m *simkernel.Machine, environment []string, arguments ...string) *simkernel.Process {
+	return m.StartProcess(append([]string{simkernel.ProgramPath}, arguments...), append(environment, "HOME=/root", "LEASEKV_SLOT_MOVES=1"), r.program)
+}
+
+func (r *run) startSupervisor(m *machine) {
+	var environment []string
+	if m.runsPreviousRelease {
+		environment = append(environment, "LEASEKV_SIMULATED_PREVIOUS_RELEASE=1")
+	}
+	m.supervisor = r.startProgram(m.Machine, environment, "machine", "--config", clusterFile, "--name", m.Name, "--data-dir", "/var/lib/leasekv")
+}
+
+// restartSupervisors is the process manager of m.
+func (r *run) restartSupervisors(m *machine) {
+	for {
+		m.supervisor.WaitForExit(time.Hour)
+		if time.Sleep(r.random.drawLogUniform(time.Millisecond, restartDelay)); m.supervisor.HasExited() && !m.IsDown() {
+			r.startSupervisor(m)
+		}
+	}
+}
+
+// executeCommand runs leasekv on the operator's machine.
+func (r *run) executeCommand(arguments ...string) (p *simkernel.Process, isSuccess bool) {
+	r.writeTrace("leasekv %s", strings.Join(arguments, " "))
+	p = r.startProgram(r.operator, nil, arguments...)
+	status := p.WaitForExit(commandTimeout)
+	if !p.HasExited() {
+		r.failCheck(sim.CheckLiveness, "leasekv %s has not ended within %v", strings.Join(arguments, " "), commandTimeout)
+	}
+	return p, status == 0
+}
+
+func (r *run) requireCommand(arguments ...string) *simkernel.Process {
+	p, isSuccess := r.executeCommand(arguments...)
+	if !isSuccess {
+		r.failCheck(sim.CheckLiveness, "leasekv %s has failed: %s", strings.Join(arguments, " "), findError(p))
+	}
+	return p
+}
+
+// findError returns the lines of the error that has ended p.
+func findError(p *simkernel.Process) string {
+	_, text, _ := strings.Cut("\n"+string(p.Output), "\n"+supervisor.ErrorPrefix)
+	return strings.ReplaceAll(strings.TrimSpace(text), "\n"+supervisor.ErrorPrefix, "; ")
+}
+
+// expectedExitCauses are parts of the errors with which a server may exit under the faults of a run.
+var expectedExitCauses = []string{
+	// A supervisor that is asked to stop kills its nodes after a timeout.
+	"the stop was not clean",
+}
+
+// checkExit runs in the process that exits.
+func (r *run) checkExit(p *simkernel.Process, status int) {
+	r.writeTrace("%s exits with %d", describeProcess(p), status)
+	if status == 0 || p.Machine == r.operator {
+		return
+	}
+	cause := findError(p)
+	index := slices.IndexFunc(expectedExitCauses, func(expected string) bool { return strings.Contains(cause, expected) })
+	if index < 0 {
+		r.failCheck(sim.CheckProcessFailure, "%s exits with %d: %s", describeProcess(p), status, cause)
+	}
+	r.countPath("exit/" + expectedExitCauses[index])
+}
+
+// checkConvergence expects that all plans end, and that every node then runs and has caught up.
+func (r *run) checkConvergence() {
+	// It also fails for a plan that has ended with an error, which leaves no change half done.
+	if p, isSuccess := r.executeCommand("plan", "wait", "--config", clusterFile, "--timeout", (2 * healingTimeout).String()); !isSuccess {
+		r.failCheck(sim.CheckLiveness, "the plans have not ended: %s", findError(p))
+	}
+	for deadline := time.Now().Add(healingTimeout); ; time.Sleep(time.Second / 2) {
+		p, isSuccess := r.executeCommand("status", "--config", clusterFile)
+		problems := listProblems(string(p.Output))
+		if isSuccess && len(problems) == 0 {
+			return
+		}
+		if time.Now().After(deadline) {
+			r.failCheck(sim.CheckLiveness, "the cluster is not healthy after %v: %s %s", healingTimeout, strings.Join(problems, "; "), findError(p))
+		}
+	}
+}
+
+// listProblems takes the output of leasekv status. It omits the warning of saved writes, which lasts until an operator deletes their file.
+func listProblems(status string) []string {
+	_, table, _ := strings.Cut(status, "EXAMPLE\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	return slices.DeleteFunc(strings.Split(table, "\n"), func(row string) bool { return row == "" || strings.Contains(row, "writes replaced") })
+}

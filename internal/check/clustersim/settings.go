@@ -1,0 +1,86 @@
+package clustersim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// settings are what a seed chooses before the run.
+type settings struct {
+	MachineCount, ShardCount, ReplicaCount int
+	Profile, ReadMode                      string
+	// CPUCount 8 gives each gateway two event loops.
+	CPUCount                 int
+	LinkLatency, DiskLatency time.Duration
+	UsesTLS                  bool
+	// HasPreviousRelease starts some machines with the feature version of the previous release.
+	HasPreviousRelease bool
+	// FaultDuration is the length of the phase with faults, and FaultInterval the mean time between two of them.
+	FaultDuration, FaultInterval time.Duration
+	// RequestInterval is the mean time between the requests of one client.
+	RequestInterval time.Duration
+}
+
+func drawSettings(random generator) settings {
+	s := settings{
+		MachineCount: drawElement(random, 3, 3, 4, 4, 5), ShardCount: drawElement(random, 2, 2, 3), ReplicaCount: 3,
+		Profile: drawElement(random, "fast", "fast", "fast", "default"), CPUCount: drawElement(random, 4, 4, 8),
+		LinkLatency: random.drawLogUniform(20*time.Microsecond, 3*time.Millisecond), DiskLatency: random.drawLogUniform(50*time.Microsecond, 3*time.Millisecond),
+		UsesTLS: random.drawBool(0.25), HasPreviousRelease: random.drawBool(0.15),
+		FaultDuration: 6 * time.Second, FaultInterval: random.drawLogUniform(300*time.Millisecond, 2*time.Second),
+		RequestInterval: random.drawLogUniform(20*time.Millisecond, 60*time.Millisecond),
+	}
+	if s.MachineCount == 5 {
+		s.ReplicaCount = 5
+	}
+	if random.drawBool(0.1) {
+		s.ReadMode = "quorum"
+	}
+	if s.Profile == "default" {
+		// An election takes ten times as long.
+		s.FaultDuration, s.FaultInterval, s.RequestInterval = 3*s.FaultDuration, 3*s.FaultInterval, 3*s.RequestInterval
+	}
+	return s
+}
+
+// generator is shared by all processes of the test, which never run at the same time.
+type generator struct{ *rand.Rand }
+
+func (g generator) drawBool(probability float64) bool { return g.Float64() < probability }
+
+// drawLogUniform returns a duration between low and high, with each order of magnitude equally likely.
+func (g generator) drawLogUniform(low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), g.Float64()))
+}
+
+// drawInterval returns the time to the next event of a Poisson process.
+func (g generator) drawInterval(mean time.Duration) time.Duration {
+	return time.Duration(g.ExpFloat64() * float64(mean))
+}
+
+func drawElement[T any](g generator, elements ...T) T { return elements[g.IntN(len(elements))] }
+
+// action is a fault or a command, with its relative frequency. It reports whether it was applicable.
+type action struct {
+	name   string
+	weight int
+	run    func() bool
+}
+
+// runAction runs one of actions, and counts it as a path.
+func (r *run) runAction(kind string, actions []action) {
+	totalWeight := 0
+	for _, a := range actions {
+		totalWeight += a.weight
+	}
+	position := r.random.IntN(totalWeight)
+	for _, a := range actions {
+		if position -= a.weight; position < 0 {
+			if a.run() {
+				r.countPath(kind + "/" + a.name)
+			}
+			return
+		}
+	}
+}
