@@ -185,7 +185,7 @@ func (o *openInode) writeAt(data []byte, offset int64, isDurable bool) int {
 }
 
 func (o *openInode) closeObject() {
-	o.lockFile(unix.LOCK_UN)
+	_ = o.lockFile(unix.LOCK_UN)
 	if o.openCount--; o.openCount == 0 && o.isAnonymous && o.memoryFile != 0 {
 		requireRealCall(unix.SYS_CLOSE, o.memoryFile)
 	}
