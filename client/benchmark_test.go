@@ -20,7 +20,7 @@ func dialBenchmarkCluster(b *testing.B) (client *Client, keys []string) {
 	if *benchmarkAddress == "" {
 		addresses = testcluster.Start(b, testcluster.Options{ShardCount: 64, ReplicaCount: 1, DisableFaults: true}).GetAddresses()[:1]
 	}
-	client, err := Dial(b.Context(), Options{Addresses: addresses})
+	client, err := Dial(b.Context(), Options{AllowAnyIncarnation: true, Addresses: addresses})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -36,17 +36,18 @@ const (
 	defaultMaxPendingSize  = 64 << 20
 )
 
-// Options configures a Client. Only Addresses is required.
+// Options configures a Client. Addresses is required, and so is Incarnation or AllowAnyIncarnation.
 type Options struct {
 	// Addresses holds host:port of one or more nodes. The others are discovered.
 	Addresses []string
-	// ClusterID, if set, is the cluster_id of the cluster file. Dial then ignores the nodes of other
-	// clusters. Otherwise it takes the cluster of the nodes that answer, and fails if they differ.
-	// With or without it, Dial fails if Addresses leads to both a cluster and its restored copy.
-	ClusterID string
-	// Incarnation, if set, is the incarnation of the cluster file. Dial then ignores all other nodes, including restored
-	// copies, and returns with the first answer. A restore replaces the value: a running client follows it, but Dial needs the new one.
+	// Incarnation is the incarnation of the cluster file. Dial ignores all other nodes, including restored copies, because
+	// addresses are reused. A restore replaces the value: a running client follows it, but Dial needs the new one.
 	Incarnation string
+	// AllowAnyIncarnation lets Dial without Incarnation take the cluster that answers. It is for tests and development:
+	// while the intended cluster is down, that can be another one at a reused address.
+	AllowAnyIncarnation bool
+	// ClusterID, if set, is the cluster_id of the cluster file. Dial then ignores the nodes of other clusters.
+	ClusterID string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
 	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
@@ -108,7 +109,7 @@ type Client struct {
 }
 
 // Dial fetches the slot map from the first of options.Addresses to answer. ctx limits only this call.
-// It waits up to 5 s longer to compare the clusters of the others, or 1 s once a majority has answered.
+// With AllowAnyIncarnation it waits up to 1 s longer, and fails if the others lead to another cluster.
 func Dial(ctx context.Context, options Options) (*Client, error) {
 	return dialWithResolver(ctx, options, net.DefaultResolver)
 }
@@ -128,10 +129,11 @@ func dialWithClock(ctx context.Context, options Options, resolver *net.Resolver,
 	}
 	c := &Client{options: options, clock: clock}
 	c.dialShard = options.wrapDialer(dialShard)
-	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
+	discoveryOptions := discovery.Options{
 		Addresses: options.Addresses, ClusterID: options.ClusterID, Incarnation: options.Incarnation,
 		RetryTimeout: options.RetryTimeout, DialConnection: options.DialConnection,
-	})
+	}
+	tracker, table, err := discovery.DiscoverCluster(ctx, discoveryOptions)
 	if errors.Is(err, ErrWrongNode) {
 		return nil, fmt.Errorf("leasekv: check Options.Addresses, ClusterID and Incarnation: %w", err)
 	}

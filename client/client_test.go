@@ -311,7 +311,7 @@ func TestInvalidInputIsRejected(t *testing.T) {
 		}
 	}
 	node.setSlotMap(nil)
-	if _, actual := Dial(t.Context(), Options{Addresses: []string{node.address}}); !strings.Contains(fmt.Sprint(actual), node.address) {
+	if _, actual := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: []string{node.address}}); !strings.Contains(fmt.Sprint(actual), node.address) {
 		t.Errorf("expected an error that names %s, actual %v", node.address, actual)
 	}
 }

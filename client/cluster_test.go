@@ -19,7 +19,7 @@ import (
 )
 
 func dialCluster(t *testing.T, cluster *testcluster.Cluster) *Client {
-	client, err := Dial(t.Context(), Options{Addresses: cluster.GetAddresses()})
+	client, err := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client

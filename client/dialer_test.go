@@ -29,7 +29,7 @@ func TestConnectionsOpenWhileLookupsFailOrHang(t *testing.T) {
 		node.mutex.Lock()
 		node.slotMap = bytes.ReplaceAll(node.slotMap, []byte("127.0.0.1"), []byte("node.test."))
 		node.mutex.Unlock()
-		client, err := dialWithResolver(t.Context(), Options{Addresses: []string{strings.Replace(node.address, "127.0.0.1", "node.test.", 1)}}, resolver)
+		client, err := dialWithResolver(t.Context(), Options{AllowAnyIncarnation: true, Addresses: []string{strings.Replace(node.address, "127.0.0.1", "node.test.", 1)}}, resolver)
 		require.NoError(t, err)
 		t.Cleanup(func() { client.Close() })
 		isDown.Store(true)

@@ -21,7 +21,8 @@ func Example() {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
 
-	store, err := client.Dial(ctx, client.Options{Addresses: []string{address}})
+	// In production, set Incarnation to that of the cluster file instead.
+	store, err := client.Dial(ctx, client.Options{Addresses: []string{address}, AllowAnyIncarnation: true})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -29,7 +29,7 @@ func TestClosedConnectionIsReset(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	options := Options{Addresses: []string{listener.Addr().String()}}
+	options := Options{AllowAnyIncarnation: true, Addresses: []string{listener.Addr().String()}}
 	require.NoError(t, options.applyDefaults())
 	socket, err := options.DialConnection(t.Context(), options.Addresses[0])
 	require.NoError(t, err)

@@ -28,7 +28,7 @@ func TestUnrelatedClusterAtASeedAddressReceivesNoRequest(t *testing.T) {
 	own, unrelated := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	ctx := testcluster.NewContext(t)
 	var addresses addressMap
-	client, err := Dial(ctx, Options{Addresses: own.GetAddresses(), DialConnection: addresses.dialConnection, RetryTimeout: 2 * time.Second})
+	client, err := Dial(ctx, Options{AllowAnyIncarnation: true, Addresses: own.GetAddresses(), DialConnection: addresses.dialConnection, RetryTimeout: 2 * time.Second})
 	require.NoError(t, err)
 	defer client.Close()
 	addresses.Store(own.GetAddresses()[0], unrelated.GetAddresses()[0])
@@ -49,7 +49,7 @@ func TestNodeOfAnotherShardAtALeaderAddressIsNotCounted(t *testing.T) {
 	}
 	var addresses addressMap
 	addresses.Store(cluster.WaitForLeader(0).GetClientAddress(), cluster.WaitForLeader(1).GetClientAddress())
-	client, err := Dial(ctx, Options{Addresses: cluster.GetAddresses(), DialConnection: addresses.dialConnection, RetryTimeout: time.Second})
+	client, err := Dial(ctx, Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses(), DialConnection: addresses.dialConnection, RetryTimeout: time.Second})
 	require.NoError(t, err)
 	defer client.Close()
 	actual, err := client.CountKeys(ctx)
@@ -64,10 +64,10 @@ func TestDialRefusesAddressesOfTwoClustersUnlessOneIsNamed(t *testing.T) {
 	own, unrelated := startMockCluster(t, 1, 1)[0][0], startMockCluster(t, 2, 1)[0][0]
 	unrelated.setIdentity("red", 0)
 	addresses := []string{unrelated.address, own.address}
-	_, err := Dial(t.Context(), Options{Addresses: addresses})
+	_, err := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: addresses})
 	require.ErrorIs(t, err, ErrWrongNode)
 
-	client, err := Dial(t.Context(), Options{Addresses: addresses, ClusterID: "blue"})
+	client, err := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: addresses, ClusterID: "blue"})
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, 1, client.CountShards())

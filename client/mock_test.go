@@ -194,7 +194,7 @@ func (n *mockNode) executeCommand(rawArguments [][]byte) string {
 }
 
 func dialMock(t testing.TB, node *mockNode, options Options) *Client {
-	options.Addresses = []string{node.address}
+	options.Addresses, options.AllowAnyIncarnation = []string{node.address}, true
 	client, err := Dial(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })

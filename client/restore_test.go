@@ -62,47 +62,24 @@ func TestDialRefusesAClusterBesideItsRestoredCopy(t *testing.T) {
 	assignOrigin(originalOrigin, nodes[0])
 	assignOrigin(restoredOrigin, nodes[1])
 	for _, slowNode := range nodes {
-		_, err := Dial(t.Context(), Options{Addresses: []string{nodes[0].address, nodes[1].address}, ClusterID: "blue", DialConnection: newDelayingDialer(slowNode)})
+		_, err := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: []string{nodes[0].address, nodes[1].address}, ClusterID: "blue", DialConnection: newDelayingDialer(slowNode)})
 		require.ErrorIs(t, err, ErrWrongNode)
 	}
 }
 
-func TestDialIgnoresAnotherOriginOnlyAtAMinorityOfMembersThatAreCutOff(t *testing.T) {
-	for name, test := range map[string]struct {
-		firstSeedIndex                 int
-		isMember, isCutOff, isAccepted bool
-	}{
-		"stale member":          {isMember: true, isCutOff: true, isAccepted: true},
-		"it has a slot map":     {isMember: true},
-		"it is not a member":    {isCutOff: true},
-		"half of the addresses": {firstSeedIndex: 1, isMember: true, isCutOff: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			nodes := startMockCluster(t, 1, 3)[0]
-			staleNode := nodes[2]
-			if assignOrigin(restoredOrigin, nodes[:2]...); test.isMember {
-				for _, node := range nodes[:2] {
-					node.setScript(scriptCommand("CLUSTER", string(resp.AppendBulk(nil, "3 "+staleNode.address+"@1 slave,fail\n"))))
-				}
-			}
-			if assignOrigin(originalOrigin, staleNode); test.isCutOff {
-				staleNode.mutex.Lock()
-				staleNode.slotMap = []byte("-CLUSTERDOWN node 3 is cut off from shard 0\r\n")
-				staleNode.mutex.Unlock()
-			}
-			addresses := []string{nodes[0].address, nodes[1].address, staleNode.address}[test.firstSeedIndex:]
-			for _, slowNodes := range [][]*mockNode{nodes[:2], nodes[2:]} {
-				client, err := Dial(t.Context(), Options{Addresses: addresses, ClusterID: "blue", DialConnection: newDelayingDialer(slowNodes...)})
-				if !test.isAccepted {
-					require.ErrorIs(t, err, ErrWrongNode)
-					break // Dial waits only majorityComparisonTimeout for a slow staleNode.
-				}
-				require.NoError(t, err)
-				checkGet(t, client, "key")
-				client.Close()
-			}
-		})
+func TestDialIgnoresANodeOfAnotherOriginThatIsCutOff(t *testing.T) {
+	nodes := startMockCluster(t, 1, 2)[0]
+	currentNode, staleNode := nodes[0], nodes[1]
+	assignOrigin(restoredOrigin, currentNode)
+	assignOrigin(originalOrigin, staleNode)
+	staleNode.mutex.Lock()
+	staleNode.slotMap = []byte("-CLUSTERDOWN node 2 is cut off from shard 0\r\n")
+	staleNode.mutex.Unlock()
+	for _, slowNode := range nodes {
+		client, err := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: []string{currentNode.address, staleNode.address}, DialConnection: newDelayingDialer(slowNode)})
+		require.NoError(t, err)
+		checkGet(t, client, restoredOrigin)
+		client.Close()
 	}
 }
 

@@ -34,7 +34,7 @@ func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	retention := cluster.Topology.RequestIDRetention
 	for timeout, expected := range map[time.Duration]error{retention - time.Second: nil, retention: ErrInvalidArgument} {
-		client, actual := Dial(t.Context(), Options{Addresses: cluster.GetAddresses(), RetryTimeout: timeout})
+		client, actual := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses(), RetryTimeout: timeout})
 		if !errors.Is(actual, expected) {
 			t.Errorf("RetryTimeout %v: expected error %v, actual %v", timeout, expected, actual)
 		}
@@ -119,7 +119,7 @@ func TestNodeRefusesADebitThatArrivesAfterItsCallHasEnded(t *testing.T) {
 	require.NoError(t, observer.Set(ctx, "card", []byte("100")))
 	var holder atomic.Pointer[holdingSocket]
 	const retryTimeout = time.Second
-	client, err := Dial(ctx, Options{Addresses: cluster.GetAddresses(), RetryTimeout: retryTimeout, DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+	client, err := Dial(ctx, Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses(), RetryTimeout: retryTimeout, DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := respconn.DialTCP(ctx, address)
 		return &holdingSocket{Conn: socket, onHolding: holder.Store}, err
 	}})

@@ -33,7 +33,7 @@ func buildTable(t *testing.T, shards [][]*mockNode, owners []int) *routing.Table
 
 func TestClientRoutesByShardNumberInAnySlotMap(t *testing.T) {
 	shards := startMockCluster(t, 4, 1)
-	client, err := Dial(t.Context(), Options{Addresses: []string{shards[0][0].address}})
+	client, err := Dial(t.Context(), Options{AllowAnyIncarnation: true, Addresses: []string{shards[0][0].address}})
 	require.NoError(t, err)
 	defer client.Close()
 	previous := client.layout.Load().shards

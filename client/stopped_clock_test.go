@@ -22,7 +22,7 @@ func readAfterJointFreeze(t *testing.T, isRunning func() bool) (balance int64) {
 	ctx := testcluster.NewContext(t)
 	var elapsed atomic.Int64
 	var isFrozen atomic.Bool
-	reader, err := dialWithClock(ctx, Options{Addresses: cluster.GetAddresses()}, net.DefaultResolver, &leaseClock{
+	reader, err := dialWithClock(ctx, Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()}, net.DefaultResolver, &leaseClock{
 		readElapsed: func() time.Duration { return time.Duration(elapsed.Load()) },
 		newProbe: func() clockProbe {
 			return func() (time.Duration, bool) { return time.Duration(elapsed.Load()), !isFrozen.Load() || isRunning() }

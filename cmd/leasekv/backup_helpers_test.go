@@ -27,7 +27,7 @@ func dialCluster(t *testing.T, cluster *topology.Cluster) *client.Client {
 	for _, node := range cluster.Nodes {
 		addresses = append(addresses, node.GetClientAddress())
 	}
-	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: addresses, GetCredentials: adminclient.GetCredentialSource(cluster)})
+	store, err := client.Dial(testcluster.NewContext(t), client.Options{AllowAnyIncarnation: true, Addresses: addresses, GetCredentials: adminclient.GetCredentialSource(cluster)})
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store

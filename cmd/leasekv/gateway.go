@@ -34,6 +34,7 @@ type gatewayFlags struct {
 	seeds                                 []string
 	securityDirectory, certificateFile    string
 	seedRotation                          int
+	allowsAnyIncarnation                  bool
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -43,13 +44,13 @@ func newGatewayCommand() *cobra.Command {
 		supervisorFD uint
 	)
 	command := &cobra.Command{
-		Use:   "gateway (--seeds HOST:PORT,... | --config FILE --machine NAME)",
+		Use:   "gateway (--seeds HOST:PORT,... --incarnation HEX | --config FILE --machine NAME)",
 		Short: "Serve the cluster at one address, to any Redis client",
 		Long: `Run a gateway, which makes the cluster look like one Redis server. Each machine already runs one on
 gateway_port. With --seeds, run another beside an application.
 
 To restart or upgrade it, start a second one with --replace. That one takes over the port and the connections.`,
-		Example: `  leasekv gateway --seeds db1:7000,db2:7000,db3:7000    # then connect with redis-cli`,
+		Example: `  leasekv gateway --seeds db1:7000,db2:7000,db3:7000 --incarnation 5d1c0b7e92a4f638    # then connect with redis-cli`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.ThreadCount < 1 || options.ThreadCount > maxGatewayThreads {
@@ -86,6 +87,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.StringSliceVar(&source.seeds, "seeds", nil, "client `ADDRESSES` of some nodes")
 	flags.StringVar(&options.ClusterID, "cluster-id", "", "with --seeds, use only the nodes that have this cluster_id")
 	flags.StringVar(&options.Incarnation, "incarnation", "", "with --seeds, use only the nodes that have this incarnation of the cluster file")
+	flags.BoolVar(&source.allowsAnyIncarnation, "allow-any-incarnation", false, "instead of --incarnation, take the cluster that answers, which in an outage can be another one")
 	flags.StringVar(&source.securityDirectory, "security-dir", "", "with --seeds, `DIR` that has ca.pem, users.toml and the secret of $"+security.UserVariable)
 	flags.StringVar(&source.certificateFile, "certificate", "", "with --security-dir, `FILE` with the certificate and key that clients verify")
 	flags.StringVar(&source.clusterFile, "config", "", "cluster `FILE`")
@@ -103,7 +105,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	command.MarkFlagsRequiredTogether("config", "machine")
 	command.MarkFlagsRequiredTogether("security-dir", "certificate")
 	command.MarkFlagsMutuallyExclusive("seeds", "members")
-	for _, name := range []string{"seeds", "cluster-id", "incarnation", "security-dir"} {
+	for _, name := range []string{"seeds", "cluster-id", "incarnation", "allow-any-incarnation", "security-dir"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return command

@@ -167,7 +167,7 @@ func isClusterRestored(ctx context.Context, cluster *topology.Cluster) (bool, er
 // dialCluster starts from one node of each machine.
 func dialCluster(ctx context.Context, cluster *topology.Cluster) (*client.Client, error) {
 	options := client.Options{ClusterID: cluster.ID, GetCredentials: adminclient.GetCredentialSource(cluster)}
-	if cluster.Incarnation != 0 {
+	if options.AllowAnyIncarnation = cluster.Incarnation == 0; !options.AllowAnyIncarnation {
 		options.Incarnation = cluster.Incarnation.String()
 	}
 	options.Addresses = cluster.ListSeedAddresses(0)

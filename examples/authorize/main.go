@@ -1,6 +1,6 @@
 // Authorize approves or declines one card payment against a running cluster:
 //
-//	go run ./examples/authorize -card 42 -open-with 10000 -amount 2500 -payment swipe-1
+//	go run ./examples/authorize -allow-any-incarnation -card 42 -open-with 10000 -amount 2500 -payment swipe-1
 package main
 
 import (
@@ -26,14 +26,18 @@ type payment struct {
 
 func main() {
 	var p payment
+	var options client.Options
+	flag.StringVar(&options.Incarnation, "incarnation", "", "the incarnation of the cluster file")
+	flag.BoolVar(&options.AllowAnyIncarnation, "allow-any-incarnation", false, "take the cluster that answers, as that of leasekv local")
 	addresses := flag.String("addresses", "127.0.0.1:7000", "client addresses of some nodes, separated by commas")
 	flag.StringVar(&p.card, "card", "", "the card's token")
 	flag.StringVar(&p.id, "payment", "", "the payment's unique ID; repeating it returns the first decision")
 	flag.Int64Var(&p.amount, "amount", 0, "the amount in cents")
 	flag.Int64Var(&p.openingLimit, "open-with", 0, "create the card with this limit in cents, unless it exists")
 	flag.Parse()
+	options.Addresses = strings.Split(*addresses, ",")
 
-	decision, err := authorizePayment(strings.Split(*addresses, ","), p)
+	decision, err := authorizePayment(options, p)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -42,13 +46,13 @@ func main() {
 }
 
 // authorizePayment returns the decision as text.
-func authorizePayment(addresses []string, p payment) (string, error) {
+func authorizePayment(options client.Options, p payment) (string, error) {
 	if p.card == "" || p.id == "" || p.amount <= 0 {
 		return "", errors.New("-card, -payment and a positive -amount are required")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), paymentTimeout)
 	defer cancel()
-	store, err := client.Dial(ctx, client.Options{Addresses: addresses})
+	store, err := client.Dial(ctx, options)
 	if err != nil {
 		return "", err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
@@ -27,7 +28,7 @@ func TestAuthorizePayment(t *testing.T) {
 		{payment{card: "43", id: "swipe-4", amount: 1}, "declined: unknown card"},
 		{payment{card: "42", id: "swipe-5", amount: -1}, "-card, -payment and a positive -amount are required"},
 	} {
-		actual, err := authorizePayment(addresses, step.payment)
+		actual, err := authorizePayment(client.Options{Addresses: addresses, AllowAnyIncarnation: true}, step.payment)
 		if err != nil {
 			actual = fmt.Sprint(err)
 		}
@@ -41,7 +42,7 @@ func TestCardIsCreatedThroughAFailover(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	leader := []topology.Node{cluster.WaitForLeader(0)}
 	require.NoError(t, cluster.Faults.ApplyChanges(testcluster.NewContext(t), leader, injector.IsolateNodes(cluster.Topology, leader, faultapi.DirectionBoth)))
-	actual, err := authorizePayment(cluster.GetAddresses(), payment{card: "42", id: "swipe-1", amount: 60, openingLimit: 100})
+	actual, err := authorizePayment(client.Options{Addresses: cluster.GetAddresses(), Incarnation: testcluster.FetchIncarnation(t, cluster.GetAddresses()[0])}, payment{card: "42", id: "swipe-1", amount: 60, openingLimit: 100})
 	require.NoError(t, err)
 	require.Equal(t, "approved: 40 remaining", actual)
 }

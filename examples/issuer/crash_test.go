@@ -144,7 +144,7 @@ func injectFaults(t *testing.T, cluster *testcluster.Cluster, paymentCount *atom
 
 func TestNoCardEndsUpWrongWhenTheServiceAndTheNodesFail(t *testing.T) {
 	cluster, ctx, now := testcluster.Start(t, testcluster.Options{}), t.Context(), time.Now()
-	arguments := strings.Fields(fmt.Sprintf("-hold 1s -daily-limit %[1]d -daily-swipes %[1]d -hourly-attempts %[1]d -addresses %s", initialLimit, strings.Join(cluster.GetAddresses(), ",")))
+	arguments := strings.Fields(fmt.Sprintf("-allow-any-incarnation -hold 1s -daily-limit %[1]d -daily-swipes %[1]d -hourly-attempts %[1]d -addresses %s", initialLimit, strings.Join(cluster.GetAddresses(), ",")))
 	var cardholders []*cardholder
 	var workers sync.WaitGroup
 	var paymentCount atomic.Int64
@@ -187,7 +187,7 @@ func TestNoCardEndsUpWrongWhenTheServiceAndTheNodesFail(t *testing.T) {
 // requireFinalBalances first waits for the expiry of a new hold, which follows that of all earlier ones.
 func requireFinalBalances(t *testing.T, cluster *testcluster.Cluster, expected map[string]client.Balance) {
 	ctx := testcluster.NewContext(t)
-	store, err := client.Dial(ctx, client.Options{Addresses: cluster.GetAddresses()})
+	store, err := client.Dial(ctx, client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = store.Authorize(ctx, client.Authorization{RequestID: "last", Limits: []client.Limit{{Key: "timer", Initial: &client.InitialBalance{}}}, Hold: 2 * time.Second})

@@ -30,7 +30,8 @@ func (c lossyConnection) Write(data []byte) (int, error) {
 func TestEveryMessageTypeIsAnsweredAfterALostConnection(t *testing.T) {
 	var isArmed atomic.Bool
 	store, err := client.Dial(testcluster.NewContext(t), client.Options{
-		Addresses: testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses(),
+		AllowAnyIncarnation: true,
+		Addresses:           testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses(),
 		DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if err != nil {

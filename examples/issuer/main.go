@@ -1,7 +1,7 @@
 // Issuer is a card issuer's service, modelled as in docs/spending-limits.md. It reads one JSON message from each
 // line of its input, and prints one answer for each:
 //
-//	sed "s/NOW/$(date -u +%FT%TZ)/g" examples/issuer/messages.jsonl | go run ./examples/issuer
+//	sed "s/NOW/$(date -u +%FT%TZ)/g" examples/issuer/messages.jsonl | go run ./examples/issuer -allow-any-incarnation
 //
 // It has no state of its own, so it may be killed at any time. The sender then repeats the unanswered
 // message, or sends a reversal if that was an authorization.
@@ -26,6 +26,9 @@ import (
 const messageTimeout = 20 * time.Second
 
 func main() {
+	var options client.Options
+	flag.StringVar(&options.Incarnation, "incarnation", "", "the incarnation of the cluster file")
+	flag.BoolVar(&options.AllowAnyIncarnation, "allow-any-incarnation", false, "take the cluster that answers, as that of leasekv local")
 	addresses := flag.String("addresses", "127.0.0.1:7000", "client addresses of some nodes, separated by commas")
 	var service issuer
 	flag.DurationVar(&service.hold, "hold", 7*24*time.Hour, "time after which an authorization that is not captured returns")
@@ -33,20 +36,21 @@ func main() {
 	flag.Int64Var(&service.dailySwipeCount, "daily-swipes", 20, "payments that a card may make in a day")
 	flag.Int64Var(&service.hourlyAttemptCount, "hourly-attempts", 7, "authorizations, approved or not, that a card may attempt in an hour")
 	flag.Parse()
-	if err := service.serveMessages(strings.Split(*addresses, ","), os.Stdin, os.Stdout); err != nil {
+	options.Addresses = strings.Split(*addresses, ",")
+	if err := service.serveMessages(options, os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
 // serveMessages stops at the first message whose outcome it cannot tell, and leaves that unanswered.
-func (s *issuer) serveMessages(addresses []string, input io.Reader, output io.Writer) (err error) {
+func (s *issuer) serveMessages(options client.Options, input io.Reader, output io.Writer) (err error) {
 	if s.hold <= 0 {
 		return fmt.Errorf("hold %v must be positive", s.hold)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), messageTimeout)
 	defer cancel()
-	if s.store, err = client.Dial(ctx, client.Options{Addresses: addresses}); err != nil {
+	if s.store, err = client.Dial(ctx, options); err != nil {
 		return err
 	}
 	defer s.store.Close()

@@ -61,7 +61,7 @@ func TestRepeatedMessagesGetTheSameAnswers(t *testing.T) {
 	for range 2 {
 		var actual strings.Builder
 		service := issuer{hold: time.Hour, dailyLimit: 50_000, dailySwipeCount: 20, hourlyAttemptCount: 7}
-		require.NoError(t, service.serveMessages(addresses, strings.NewReader(times.Replace(string(messages)+badMessages)), &actual))
+		require.NoError(t, service.serveMessages(client.Options{Addresses: addresses, AllowAnyIncarnation: true}, strings.NewReader(times.Replace(string(messages)+badMessages)), &actual))
 		require.Equal(t, times.Replace(expectedAnswers), actual.String())
 	}
 }
@@ -70,7 +70,7 @@ func TestDocumentedCommandAnswersEveryMessage(t *testing.T) {
 	addresses := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses()
 	source, err := os.ReadFile("main.go")
 	require.NoError(t, err)
-	command := exec.Command("sh", "-c", string(regexp.MustCompile(`sed .*issuer`).Find(source))+" -addresses "+addresses[0])
+	command := exec.Command("sh", "-c", string(regexp.MustCompile(`sed .*issuer -allow-any-incarnation`).Find(source))+" -addresses "+addresses[0])
 	command.Dir = "../.."
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -106,14 +106,14 @@ func TestAnswersAfterOverlappingFreezesRefusalsAndChangedLimits(t *testing.T) {
 		// Each message meets a restarted service with another limit.
 		service := issuer{hold: time.Hour, dailyLimit: 50_000 + int64(index), dailySwipeCount: 20, hourlyAttemptCount: 20}
 		line := fmt.Sprintf(`{"type": %q, "id": %q, "time": %q, "account": "7", "card": "42", %s}`, step.messageType, step.id, now.Format(time.RFC3339), step.fields)
-		require.NoError(t, service.serveMessages(addresses, strings.NewReader(line), &actual), line)
+		require.NoError(t, service.serveMessages(client.Options{Addresses: addresses, AllowAnyIncarnation: true}, strings.NewReader(line), &actual), line)
 		require.Contains(t, actual.String(), ": "+step.expected, line)
 	}
 }
 
 func TestFreezeThatSetHasStoredCanEnd(t *testing.T) {
 	addresses := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}).GetAddresses()
-	store, err := client.Dial(t.Context(), client.Options{Addresses: addresses})
+	store, err := client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: addresses})
 	require.NoError(t, err)
 	defer store.Close()
 	m := message{Account: "7", Card: "42"}
@@ -129,7 +129,7 @@ func TestFreezeThatSetHasStoredCanEnd(t *testing.T) {
 	} {
 		var actual strings.Builder
 		line := fmt.Sprintf(`{%s, "time": %q, "account": "7", "card": "42"}`, step.fields, time.Now().Format(time.RFC3339))
-		require.NoError(t, (&issuer{hold: time.Hour}).serveMessages(addresses, strings.NewReader(line+line+"\n"+line), &actual))
+		require.NoError(t, (&issuer{hold: time.Hour}).serveMessages(client.Options{Addresses: addresses, AllowAnyIncarnation: true}, strings.NewReader(line+line+"\n"+line), &actual))
 		require.Regexp(t, `^"\w+": invalid: the line has text.*\n"\w+": done\n$`, actual.String())
 		reply, err := store.Execute(t.Context(), "EXISTS", m.getFreezeKey())
 		require.NoError(t, err)

@@ -34,7 +34,7 @@ type fixture struct {
 func startFixture(t *testing.T, options testcluster.Options, archiveFlags ...string) *fixture {
 	f := &fixture{Cluster: testcluster.Start(t, options), t: t, archiveFlags: archiveFlags}
 	var err error
-	f.store, err = client.Dial(t.Context(), client.Options{Addresses: f.GetAddresses()})
+	f.store, err = client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: f.GetAddresses()})
 	require.NoError(t, err)
 	t.Cleanup(func() { f.store.Close() })
 	return f

@@ -68,8 +68,9 @@ type gatewayClientKey struct {
 func (a *audit) newClientSet(ctx context.Context, c *cluster) (*clientSet, error) {
 	securityDirectory := filepath.Join(c.directory, "security")
 	store, err := client.Dial(ctx, client.Options{
-		Addresses:      listAddresses(a.shards[0]),
-		GetCredentials: client.NewFileCredentials(filepath.Join(securityDirectory, "ca.pem"), c.user, filepath.Join(securityDirectory, c.user+".secret")),
+		AllowAnyIncarnation: true,
+		Addresses:           listAddresses(a.shards[0]),
+		GetCredentials:      client.NewFileCredentials(filepath.Join(securityDirectory, "ca.pem"), c.user, filepath.Join(securityDirectory, c.user+".secret")),
 	})
 	if err != nil {
 		return nil, err

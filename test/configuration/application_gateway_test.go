@@ -66,7 +66,7 @@ func TestApplicationGatewayConfirmsUsersWithoutItsSeed(t *testing.T) {
 		_, err := adminclient.NewClientFromSeeds(t.Context(), []string{seed.Addr().String()}, c.getPath("operator/security"))
 		return err
 	})
-	address := c.startGateway("--seeds", seed.Addr().String(), "--security-dir", c.getPath("operator/security"), "--certificate", c.getPath("operator/security/gateway-application.pem"))
+	address := c.startGateway("--allow-any-incarnation", "--seeds", seed.Addr().String(), "--security-dir", c.getPath("operator/security"), "--certificate", c.getPath("operator/security/gateway-application.pem"))
 	c.waitForReply("OK", address, "admin", "SET", "card", "100")
 
 	seed.Close()

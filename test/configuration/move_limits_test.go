@@ -32,7 +32,7 @@ func TestSlotWithTheLargestKeysAndValuesMoves(t *testing.T) {
 func TestScriptLoadAtAnIdleGatewayReachesAnAddedShard(t *testing.T) {
 	c := startCluster(t)
 	address := fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
-	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--seeds", c.listSeeds()[0], "--listen", address), "ready")
+	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--allow-any-incarnation", "--seeds", c.listSeeds()[0], "--listen", address), "ready")
 	gateway := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: -1})
 	defer gateway.Close()
 	c.requireSuccess("shard", "move", "--key=b", "--to=3")

@@ -22,7 +22,7 @@ import (
 
 // startApplicationGateway starts a gateway with the security files of the installation. It returns the address.
 func (c *cluster) startApplicationGateway(seeds []string) string {
-	return c.startGateway("--seeds", strings.Join(seeds, ","), "--security-dir", c.getPath("application"), "--certificate", c.getPath("operator/security/gateway-application.pem"))
+	return c.startGateway("--allow-any-incarnation", "--seeds", strings.Join(seeds, ","), "--security-dir", c.getPath("application"), "--certificate", c.getPath("operator/security/gateway-application.pem"))
 }
 
 func (c *cluster) startGateway(arguments ...string) (address string) {
@@ -147,7 +147,7 @@ func TestApplicationGatewayServesTheFeed(t *testing.T) {
 	c.requireSuccess("user", "add", "ledger", "feed")
 	c.requireSuccess("user", "add", "payments", "read-write")
 	address := fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
-	command := exec.Command(testcluster.GetBinary(t), "gateway", "--listen", address, "--seeds", seeds[0],
+	command := exec.Command(testcluster.GetBinary(t), "gateway", "--listen", address, "--allow-any-incarnation", "--seeds", seeds[0],
 		"--security-dir", c.getPath("operator/security"), "--certificate", c.getPath("operator/security/gateway-application.pem"))
 	command.Env = append(command.Environ(), security.UserVariable+"=sidecar")
 	gateway, err := supervisor.StartCommand(command)

@@ -96,7 +96,7 @@ func TestCheckpointWithAnUnlistedShardIsAnError(t *testing.T) {
 	f := startFixture(t, testcluster.Options{ReplicaCount: 1})
 	defer f.store.Close()
 	var err error
-	f.store, err = client.Dial(t.Context(), client.Options{Addresses: f.GetAddresses(), RetryTimeout: time.Second})
+	f.store, err = client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: f.GetAddresses(), RetryTimeout: time.Second})
 	require.NoError(t, err)
 	_, err = f.readRecords(client.FeedCheckpoint{1: "1000000000000-7"}, 1)
 	require.ErrorIs(t, err, client.ErrFeedTrimmed)

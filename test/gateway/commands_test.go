@@ -88,7 +88,7 @@ func TestCommands(t *testing.T) {
 		dialServer(t, address).runScript("CLUSTER SLOTS => [[0 16383 [" + host + " " + port + " ...")
 		stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}})
 		defer stock.Close()
-		own, err := client.Dial(ctx, client.Options{Addresses: []string{address}})
+		own, err := client.Dial(ctx, client.Options{AllowAnyIncarnation: true, Addresses: []string{address}})
 		require.NoError(t, err)
 		defer own.Close()
 		for _, key := range []string{"a", "b", "c"} {

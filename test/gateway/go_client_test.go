@@ -17,9 +17,11 @@ func TestGoClientOfAGatewayRefusesTheFeedAndAnotherCluster(t *testing.T) {
 	intended, foreign := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	current, ctx := startGateway(t, intended), testcluster.NewContext(t)
 	dialServer(t, current.address).runScript("SET card 100 => OK")
-	store, err := client.Dial(ctx, client.Options{Addresses: []string{current.address}, RetryTimeout: 3 * time.Second})
+	store, err := client.Dial(ctx, client.Options{Incarnation: testcluster.FetchIncarnation(t, intended.GetAddresses()[0]), Addresses: []string{current.address}, RetryTimeout: 3 * time.Second})
 	require.NoError(t, err)
 	defer store.Close()
+	_, err = client.Dial(ctx, client.Options{Incarnation: testcluster.FetchIncarnation(t, foreign.GetAddresses()[0]), Addresses: []string{current.address}})
+	require.ErrorIs(t, err, client.ErrWrongNode)
 	testcluster.WaitUntil(t, func() error {
 		_, err := store.DebitWithID(ctx, "card", 10, "swipe")
 		return err
@@ -45,7 +47,7 @@ func TestGatewayRefusesAGatewayAsItsSeed(t *testing.T) {
 	t.Parallel()
 	running := startGateway(t, testcluster.Start(t, testcluster.Options{ReplicaCount: 1}))
 	dialServer(t, running.address).runScript("SET card 100 => OK")
-	output, err := testcluster.RunCommand(t, "gateway", "--seeds", running.address, "--listen", "127.0.0.1:0")
+	output, err := testcluster.RunCommand(t, "gateway", "--allow-any-incarnation", "--seeds", running.address, "--listen", "127.0.0.1:0")
 	require.Error(t, err)
 	require.Contains(t, output, "the seeds must be client addresses of nodes")
 }

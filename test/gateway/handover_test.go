@@ -19,7 +19,7 @@ func TestReplacementKeepsEveryConnectionAndRequest(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1, Profile: topology.ProfileDefault})
 	current := startGateway(t, cluster)
 	address, ctx := current.address, testcluster.NewContext(t)
-	require.Contains(t, testcluster.RequireFailure(t, "gateway", "--seeds", cluster.GetAddresses()[0], "--listen", address), "address already in use")
+	require.Contains(t, testcluster.RequireFailure(t, "gateway", "--allow-any-incarnation", "--seeds", cluster.GetAddresses()[0], "--listen", address), "address already in use")
 	load := startWorkload(t, true, func() *connection { return dialServer(t, address) })
 	load.workers.Go(func() {
 		for count := 0; count < 5000 && !load.isStopped.Load(); count++ {

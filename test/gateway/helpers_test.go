@@ -27,7 +27,7 @@ type gateway struct {
 
 // startGateway runs a gateway on a free port, unless arguments has --listen.
 func startGateway(t *testing.T, cluster *testcluster.Cluster, arguments ...string) gateway {
-	return runGateway(t, append([]string{"--seeds", strings.Join(cluster.GetAddresses(), ",")}, arguments...)...)
+	return runGateway(t, append([]string{"--allow-any-incarnation", "--seeds", strings.Join(cluster.GetAddresses(), ",")}, arguments...)...)
 }
 
 func runGateway(t *testing.T, arguments ...string) gateway {

@@ -48,6 +48,6 @@ func TestGatewayIsReadyOnlyOnceItKnowsItsCluster(t *testing.T) {
 	network := &stallingNetwork{t: t}
 	network.stall.Lock()
 	time.AfterFunc(500*time.Millisecond, network.stall.Unlock)
-	started := runGateway(t, "--seeds", network.startProxy(cluster.GetAddresses()[0]))
+	started := runGateway(t, "--allow-any-incarnation", "--seeds", network.startProxy(cluster.GetAddresses()[0]))
 	dialServer(t, started.address).runScript("DBSIZE => 0")
 }

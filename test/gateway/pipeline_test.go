@@ -162,7 +162,7 @@ func TestGatewayWithoutASlotMapHoldsAScan(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	network := &stallingNetwork{t: t}
 	network.stall.Lock()
-	c := dialServer(t, runGateway(t, "--seeds", network.startProxy(cluster.GetAddresses()[0])).address)
+	c := dialServer(t, runGateway(t, "--allow-any-incarnation", "--seeds", network.startProxy(cluster.GetAddresses()[0])).address)
 	c.sendCommands("PING", "SCAN 0", "DBSIZE")
 	actual := c.readReply()
 	network.stall.Unlock()

@@ -31,7 +31,7 @@ func findFollower(cluster *testcluster.Cluster, leader topology.Node) topology.N
 }
 
 func dialClient(t *testing.T, cluster *testcluster.Cluster, source credentials.Source) *client.Client {
-	goClient, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: cluster.GetAddresses(), GetCredentials: source})
+	goClient, err := client.Dial(testcluster.NewContext(t), client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses(), GetCredentials: source})
 	require.NoError(t, err)
 	t.Cleanup(func() { goClient.Close() })
 	return goClient

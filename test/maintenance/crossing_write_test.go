@@ -20,7 +20,7 @@ import (
 func TestGatewayResendsAWriteThatCrossesTheExitOfANode(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), testcluster.NewContext(t)
 	address := fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
-	gateway := testcluster.StartCommand(t, "gateway", "--listen", address, "--seeds", strings.Join(cluster.GetAddresses(), ","))
+	gateway := testcluster.StartCommand(t, "gateway", "--listen", address, "--allow-any-incarnation", "--seeds", strings.Join(cluster.GetAddresses(), ","))
 	require.NoError(t, gateway.WaitUntilReady(ctx))
 	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)

@@ -30,7 +30,7 @@ type fixture struct {
 func startFixture(t *testing.T, options testcluster.Options) *fixture {
 	options.ShardCount = 2
 	cluster := testcluster.Start(t, options)
-	store, err := client.Dial(t.Context(), client.Options{Addresses: cluster.GetAddresses(), GetCredentials: adminclient.GetCredentialSource(cluster.Topology)})
+	store, err := client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses(), GetCredentials: adminclient.GetCredentialSource(cluster.Topology)})
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return &fixture{Cluster: cluster, t: t, store: store, workDirectory: t.TempDir()}

@@ -313,7 +313,7 @@ func TestResentWriteRecreatesNoDeletedKey(t *testing.T) {
 		}
 		return !isDeleted.Load()
 	}
-	store, err := client.Dial(t.Context(), client.Options{Addresses: f.GetAddresses(), DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+	store, err := client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: f.GetAddresses(), DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err

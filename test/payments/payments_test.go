@@ -24,7 +24,7 @@ func startStore(t *testing.T) *client.Client {
 }
 
 func dialStore(t *testing.T, cluster *testcluster.Cluster) *client.Client {
-	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: cluster.GetAddresses()})
+	store, err := client.Dial(testcluster.NewContext(t), client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store

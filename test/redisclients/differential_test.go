@@ -79,7 +79,7 @@ func drawPipeline(random *rand.Rand) (commands [][]string) {
 func startGateway(t *testing.T, cluster *testcluster.Cluster) (address string) {
 	address = fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
 	seeds := strings.Join(cluster.GetAddresses(), ",")
-	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--threads", "2", "--listen", address, "--seeds", seeds), "listens on")
+	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--threads", "2", "--listen", address, "--allow-any-incarnation", "--seeds", seeds), "listens on")
 	connection := dialServer(t, address)
 	testcluster.WaitForValue(t, "+OK\r\n", func() string { return exchangePipeline(t, connection, "SCRIPT FLUSH")[0] })
 	return address

@@ -158,7 +158,7 @@ func TestTransactionsMatchValkey(t *testing.T) {
 func TestTransactionsThroughAGatewayMatchValkey(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1})
 	address := fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
-	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--listen", address, "--seeds", cluster.GetAddresses()[0]), "listens on")
+	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--listen", address, "--allow-any-incarnation", "--seeds", cluster.GetAddresses()[0]), "listens on")
 	compareWithValkey(t, address, 2)
 }
 

@@ -130,7 +130,8 @@ func TestClientLibrariesConnect(t *testing.T) {
 
 	dial := func(authorityFile, secretOwner string) error {
 		connection, err := client.Dial(ctx, client.Options{
-			Addresses: addresses, GetCredentials: client.NewFileCredentials(authorityFile, "reader", c.files.GetSecretFile(secretOwner)),
+			AllowAnyIncarnation: true,
+			Addresses:           addresses, GetCredentials: client.NewFileCredentials(authorityFile, "reader", c.files.GetSecretFile(secretOwner)),
 		})
 		if err == nil {
 			connection.Close()
@@ -142,7 +143,7 @@ func TestClientLibrariesConnect(t *testing.T) {
 		t.Errorf("expected ErrAuthentication, actual %v", err)
 	}
 	assert.ErrorContains(t, dial(securitytest.CreateDirectory(t, c.Topology.ID).GetAuthorityFile(), "reader"), "unknown authority")
-	_, err := client.Dial(ctx, client.Options{Addresses: addresses})
+	_, err := client.Dial(ctx, client.Options{AllowAnyIncarnation: true, Addresses: addresses})
 	assert.ErrorContains(t, err, "this port requires TLS")
 }
 

@@ -159,7 +159,8 @@ func TestRulesCoverAllKeysOfAPayment(t *testing.T) {
 
 	ctx := testcluster.NewContext(t)
 	store, err := client.Dial(ctx, client.Options{
-		Addresses: addresses[:1], GetCredentials: client.NewFileCredentials(c.files.GetAuthorityFile(), "cards", c.files.GetSecretFile("cards")),
+		AllowAnyIncarnation: true,
+		Addresses:           addresses[:1], GetCredentials: client.NewFileCredentials(c.files.GetAuthorityFile(), "cards", c.files.GetSecretFile("cards")),
 	})
 	require.NoError(t, err)
 	defer store.Close()
@@ -194,7 +195,8 @@ func TestClientWithRulesFindsTheNextLeader(t *testing.T) {
 		GET leasekv-probe:1 => NOPERM`)
 	ctx := testcluster.NewContext(t)
 	store, err := client.Dial(ctx, client.Options{
-		Addresses: addresses[:1], GetCredentials: client.NewFileCredentials(c.files.GetAuthorityFile(), "cards", c.files.GetSecretFile("cards")),
+		AllowAnyIncarnation: true,
+		Addresses:           addresses[:1], GetCredentials: client.NewFileCredentials(c.files.GetAuthorityFile(), "cards", c.files.GetSecretFile("cards")),
 	})
 	require.NoError(t, err)
 	defer store.Close()

@@ -91,7 +91,7 @@ func startLoad(callers []*caller) (stop func()) {
 // createCards returns one card for each of the first cardCount shards.
 func createCards(t *testing.T, cluster *testcluster.Cluster, cardCount int) (cards []*card) {
 	ctx := testcluster.NewContext(t)
-	owner, err := client.Dial(ctx, client.Options{Addresses: cluster.GetAddresses()})
+	owner, err := client.Dial(ctx, client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	defer owner.Close()
 	for number := 0; len(cards) < cardCount; number++ {

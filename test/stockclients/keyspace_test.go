@@ -61,7 +61,7 @@ func TestKeylessCommandsSurviveATransfer(t *testing.T) {
 
 func TestGoClientCountsKeysAfterItsLeaderIsCutOff(t *testing.T) {
 	cluster, _ := startFilledCluster(t, topology.ProfileFixedSecond)
-	store, err := client.Dial(t.Context(), client.Options{Addresses: cluster.GetAddresses()})
+	store, err := client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	defer store.Close()
 	leader := []topology.Node{cluster.WaitForLeader(0)}

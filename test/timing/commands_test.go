@@ -233,7 +233,7 @@ func BenchmarkWholeCluster(b *testing.B) {
 			f.measureWithGoRedis(b, f.connectToLeader(b), parseCases("CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES"))
 			b.Run("Dial/leasekv", func(b *testing.B) {
 				f.measureCalls(b, nil, func() error {
-					store, err := client.Dial(b.Context(), client.Options{Addresses: []string{f.leaderAddress}})
+					store, err := client.Dial(b.Context(), client.Options{AllowAnyIncarnation: true, Addresses: []string{f.leaderAddress}})
 					if err != nil {
 						return err
 					}

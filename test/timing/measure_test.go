@@ -52,7 +52,7 @@ func startFixtureWithOptions(b *testing.B, options testcluster.Options) *fixture
 	cluster := testcluster.Start(b, options)
 	f := &fixture{leaderAddress: cluster.WaitForLeader(0).GetClientAddress(), getCredentials: adminclient.GetCredentialSource(cluster.Topology)}
 	var err error
-	if f.leasekv, err = client.Dial(b.Context(), client.Options{Addresses: []string{f.leaderAddress}, GetCredentials: f.getCredentials}); err != nil {
+	if f.leasekv, err = client.Dial(b.Context(), client.Options{AllowAnyIncarnation: true, Addresses: []string{f.leaderAddress}, GetCredentials: f.getCredentials}); err != nil {
 		b.Fatal(err)
 	}
 	f.goRedis = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{f.leaderAddress}})

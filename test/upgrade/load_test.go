@@ -75,7 +75,8 @@ func checkExpiry(ctx context.Context, store *client.Client) error {
 
 func (c *cluster) dialClient() *client.Client {
 	store, err := client.Dial(testcluster.NewContext(c.t), client.Options{
-		Addresses: []string{"127.0.0.1:" + strconv.Itoa(c.basePort)}, RetryTimeout: testcluster.Timeout,
+		AllowAnyIncarnation: true,
+		Addresses:           []string{"127.0.0.1:" + strconv.Itoa(c.basePort)}, RetryTimeout: testcluster.Timeout,
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = store.Close() })

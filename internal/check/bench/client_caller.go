@@ -63,7 +63,8 @@ func dialClientCaller(ctx context.Context, options *Options, table *routing.Tabl
 func dialClients(ctx context.Context, options *Options, table *routing.Table) ([]*client.Client, error) {
 	dialClient := func(timeout time.Duration) (*client.Client, error) {
 		return client.Dial(ctx, client.Options{
-			Addresses: options.Addresses, RetryTimeout: timeout, MaxPendingCount: maxClientPendingCount, MaxPendingSize: maxClientPendingSize,
+			AllowAnyIncarnation: true,
+			Addresses:           options.Addresses, RetryTimeout: timeout, MaxPendingCount: maxClientPendingCount, MaxPendingSize: maxClientPendingSize,
 			GetCredentials: options.GetCredentials,
 		})
 	}

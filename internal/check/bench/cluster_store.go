@@ -31,7 +31,7 @@ func connectCluster(ctx context.Context, options *Options) (*clusterStore, error
 	// driver, because a later resend would be applied twice and reported as a violation.
 	retryTimeout := max(batchTimeout, options.WriteTimeout)
 	var err error
-	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: retryTimeout, GetCredentials: options.GetCredentials})
+	s.client, err = client.Dial(ctx, client.Options{AllowAnyIncarnation: true, Addresses: options.Addresses, RetryTimeout: retryTimeout, GetCredentials: options.GetCredentials})
 	if errors.Is(err, client.ErrInvalidArgument) && retryTimeout > batchTimeout {
 		return nil, fmt.Errorf("%w: write-timeout %v: %w", ErrInvalidOptions, options.WriteTimeout, err)
 	}

@@ -25,7 +25,7 @@ func requireSuccess(t *testing.T, err error) {
 
 func startEmptyCluster(t *testing.T) (*testcluster.Cluster, *client.Client, Options) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
-	store, err := client.Dial(t.Context(), client.Options{Addresses: cluster.GetAddresses()})
+	store, err := client.Dial(t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: cluster.GetAddresses()})
 	requireSuccess(t, err)
 	t.Cleanup(func() { store.Close() })
 	return cluster, store, Options{Client: cluster.Admin, Logger: slog.New(slog.DiscardHandler), Concurrency: 2}

@@ -136,6 +136,37 @@ func (v *IdentityVerifier) GetIncarnation() string {
 	return v.origins[len(v.origins)-1]
 }
 
+// GetCluster returns what the accepted nodes, or those behind the accepted gateways, have stated. incarnation may be empty.
+func (v *IdentityVerifier) GetCluster() (clusterID, incarnation string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.upstream != nil {
+		return v.upstream.GetCluster()
+	}
+	if len(v.origins) > 0 {
+		incarnation = v.origins[len(v.origins)-1]
+	}
+	return v.clusterID, incarnation
+}
+
+// VerifySameCluster returns an error if other has accepted another cluster than v. If v has no incarnation yet, it takes that of other.
+func (v *IdentityVerifier) VerifySameCluster(other *IdentityVerifier) error {
+	other.mutex.Lock()
+	identity := Identity{clusterID: other.clusterID}
+	if len(other.origins) > 0 {
+		identity.origin = other.origins[len(other.origins)-1]
+	}
+	if other.upstream != nil {
+		identity.upstream = new(Identity)
+		identity.upstream.clusterID, identity.upstream.origin = other.upstream.GetCluster()
+	}
+	other.mutex.Unlock()
+	if clusterID, _ := v.GetCluster(); identity.origin == "" && identity.clusterID == clusterID {
+		return nil
+	}
+	return v.VerifyIdentity(identity, AnyShard)
+}
+
 // ParseIncarnation returns text as nodes state it. An empty text stays empty.
 func ParseIncarnation(text string) (string, error) {
 	if _, err := strconv.ParseUint(text, 16, 64); text != "" && (err != nil || len(text) != len(zeroOrigin)) {
@@ -148,6 +179,14 @@ func ParseIncarnation(text string) (string, error) {
 func (v *IdentityVerifier) VerifyIdentity(node Identity, shard int) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if !v.hasClusterID && len(v.origins) > 0 && node.upstream != nil {
+		// The pinned incarnation is that of the cluster behind this gateway.
+		upstream := NewIdentityVerifier("").PinIncarnation(v.origins[0])
+		if err := upstream.VerifyIdentity(*node.upstream, AnyShard); err != nil {
+			return err
+		}
+		v.upstream, v.origins = upstream, nil
+	}
 	if !v.hasClusterID && len(v.origins) > 0 && node.origin != v.origins[0] {
 		// Only a node of the pinned incarnation may supply the cluster ID.
 		return fmt.Errorf("%w: incarnation %s differs from %s", ErrWrongOrigin, cmp.Or(node.origin, zeroOrigin), v.origins[0])
@@ -229,9 +268,6 @@ func (v *IdentityVerifier) isLaterRestore(node Identity) bool {
 	}
 	return hasKnownSource && node.epoch > slices.Max(slices.Collect(maps.Values(v.restoreEpochs)))
 }
-
-// HoldsBackup reports whether a restore has created the data of the node's shard.
-func (i Identity) HoldsBackup() bool { return i.backupSource != 0 }
 
 // findRestoredMajority returns the new origin of a majority of members that holds a backup of the cluster, or "".
 func (v *IdentityVerifier) findRestoredMajority(members []Identity) string {

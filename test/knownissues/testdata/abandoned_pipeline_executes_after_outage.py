@@ -28,7 +28,7 @@ def run_scenario(trial: Trial) -> str:
     cluster = Cluster(trial, "--profile=fixed-1s", replica_count=1)
     cluster.initialize_nodes()
     address = HOST, trial.base_port + 39
-    arguments = [trial.binary, "gateway", f"--seeds={HOST}:{cluster.get_port(1)}", f"--listen={HOST}:{address[1]}", "--retry-timeout=30s"]
+    arguments = [trial.binary, "gateway", "--allow-any-incarnation", f"--seeds={HOST}:{cluster.get_port(1)}", f"--listen={HOST}:{address[1]}", "--retry-timeout=30s"]
     trial.exit_stack.callback(kill_process, subprocess.Popen(arguments, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     if not wait_until(lambda: execute_at_address(address, "SET", "counter", "0") == "OK"):
         raise SetupError("the gateway does not serve")

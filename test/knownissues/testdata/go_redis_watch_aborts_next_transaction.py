@@ -51,7 +51,7 @@ def check_transaction(first_key: str, trial: Trial) -> str:
     cluster = Cluster(trial, "--profile=fixed-1s")
     cluster.initialize_nodes()
     port = trial.base_port + 39
-    gateway = subprocess.Popen([trial.binary, "gateway", f"--seeds={HOST}:{cluster.get_port(1)}", f"--listen={HOST}:{port}", "--retry-timeout=3s"], stderr=subprocess.DEVNULL)
+    gateway = subprocess.Popen([trial.binary, "gateway", "--allow-any-incarnation", f"--seeds={HOST}:{cluster.get_port(1)}", f"--listen={HOST}:{port}", "--retry-timeout=3s"], stderr=subprocess.DEVNULL)
     trial.exit_stack.callback(kill_process, gateway)
 
     def can_write() -> bool:

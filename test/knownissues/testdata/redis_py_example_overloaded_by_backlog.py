@@ -52,7 +52,7 @@ def check_reads(trial: Trial) -> str:
         cluster.require_reply("OK", "SET", key, "1000000")
     module_path = get_source_directory() / "examples/clients/python/limit_store.py"
     seeds = ",".join(f"127.0.0.1:{cluster.get_port(node_id)}" for node_id in (1, 2, 3))
-    gateway = subprocess.Popen([trial.binary, "gateway", "--seeds", seeds, "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE, text=True)
+    gateway = subprocess.Popen([trial.binary, "gateway", "--allow-any-incarnation", "--seeds", seeds, "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE, text=True)
     trial.exit_stack.callback(kill_process, gateway)
     arguments = [module_path, PAYMENTS_PER_SECOND, PAYMENT_COUNT, int(gateway.stdout.readline().rpartition(":")[2])]
     process = subprocess.Popen([get_python_path(), "-B", "-c", APPLICATION, *map(str, arguments)], stdout=subprocess.PIPE, text=True)

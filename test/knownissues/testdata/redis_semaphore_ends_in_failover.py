@@ -44,7 +44,7 @@ def check_refresh(trial: Trial) -> str:
     cluster = Cluster(trial)
     cluster.initialize_nodes()
     port = trial.base_port + 39
-    gateway = subprocess.Popen([trial.binary, "gateway", f"--seeds={HOST}:{cluster.get_port(1)}", f"--listen={HOST}:{port}"], stderr=subprocess.DEVNULL)
+    gateway = subprocess.Popen([trial.binary, "gateway", "--allow-any-incarnation", f"--seeds={HOST}:{cluster.get_port(1)}", f"--listen={HOST}:{port}"], stderr=subprocess.DEVNULL)
     trial.exit_stack.callback(kill_process, gateway)
 
     def can_write() -> bool:
