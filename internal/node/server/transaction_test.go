@@ -37,7 +37,7 @@ func TestEveryDataCommandHasTheSameReplyInATransaction(t *testing.T) {
 			continue
 		}
 		key := fmt.Sprint("{b}", index)
-		for _, arguments := range [][]string{{row.name, key, "1", "1", "1", "1"}, {row.name, "1", key, "1", "1", "1"}} {
+		for _, arguments := range [][]string{{row.name, key, "1", "1", "1", "1", "STRING", "1"}, {row.name, "1", key, "1", "1", "1"}} {
 			if row.keys.first > 0 && arguments[row.keys.first] != key {
 				continue
 			}
