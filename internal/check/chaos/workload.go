@@ -85,7 +85,7 @@ type shardWorkload struct {
 }
 
 func newWorkload(ctx context.Context, s *session, recorder OperationRecorder, addresses []string) (*workload, error) {
-	connection, err := client.Dial(ctx, client.Options{Addresses: addresses, RetryTimeout: s.scaleTimeout(2), GetCredentials: adminclient.GetCredentialSource(s.cluster)})
+	connection, err := client.Dial(ctx, client.Options{AllowAnyIncarnation: true, Addresses: addresses, RetryTimeout: s.scaleTimeout(2), GetCredentials: adminclient.GetCredentialSource(s.cluster)})
 	if err != nil {
 		return nil, err
 	}
