@@ -99,7 +99,7 @@ func (m *feedMerger) takeBatch() (batch FeedBatch, found bool) {
 	} else {
 		return batch, false
 	}
-	batch.ResolvedTimestamp = int64(m.reader.GetResolved())
+	batch.ResolvedTimestamp = int64(m.reader.GetResolved().RoundDown())
 	return batch, true
 }
 

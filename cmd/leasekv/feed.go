@@ -32,8 +32,10 @@ var feedStarts = map[string]string{"beginning": client.FeedBeginning, "oldest": 
 // feedPrinter holds the flags and the state of leasekv feed.
 type feedPrinter struct {
 	clusterFlags
-	checkpointPath, start string
-	exitsAtEnd            bool
+	checkpointPath, start      string
+	exitsAtEnd, printsResolved bool
+	// resolvedTimestamp is the last that was printed.
+	resolvedTimestamp int64
 
 	output      *feedOutput
 	errorOutput io.Writer
@@ -84,6 +86,7 @@ in a recover or restore.`,
 	flags.StringVar(&p.checkpointPath, "checkpoint", "", "`FILE` that records the position in each shard")
 	flags.StringVar(&p.start, "from", "oldest", "`POSITION` without a checkpoint: oldest (retained), beginning (fails if records were trimmed) or end")
 	flags.BoolVar(&p.exitsAtEnd, "exit-at-end", false, "exit once every write that was acknowledged before the start is printed")
+	flags.BoolVar(&p.printsResolved, "resolved", false, `also print {"resolved":TIMESTAMP} once all records up to that timestamp are printed`)
 	return command
 }
 
@@ -179,6 +182,9 @@ func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
 	var lines []byte
 	for _, entry := range batch.Entries {
 		lines = appendFeedLine(lines, batch.Shard, entry.ID, entry.Data)
+	}
+	if p.printsResolved && batch.ResolvedTimestamp > p.resolvedTimestamp {
+		lines, p.resolvedTimestamp = fmt.Appendf(lines, "{\"resolved\":%d}\n", batch.ResolvedTimestamp), batch.ResolvedTimestamp
 	}
 	if p.checkpointPath == "" {
 		return p.output.writeLines(lines)

@@ -270,9 +270,8 @@ func TestResolvedTimestampsOfTheFeedAreCuts(t *testing.T) {
 			pending = append(pending, record)
 		}
 		require.GreaterOrEqual(t, batch.ResolvedTimestamp, resolved)
-		// Only whole milliseconds order the successive writes of a client.
 		if resolved = batch.ResolvedTimestamp; resolved > 0 {
-			pending, cutsSeen = applyRecords(taken, pending, resolved/1000*1000-1), cutsSeen+1
+			pending, cutsSeen = applyRecords(taken, pending, resolved), cutsSeen+1
 			require.NoError(t, checkChains(taken, [chainCount]int64{}))
 		}
 		if idleTime.IsZero() && cutsSeen >= *cutCount && moveCount.Load() >= 2 {

@@ -60,6 +60,7 @@ func TestHTTPPortsEnforceRoles(t *testing.T) {
 		{"GET", adminURL + "/v1/unlisted", security.RoleAdmin, http.StatusNotFound},
 		{"POST", adminURL + "/v1/members", security.RoleAdmin, noTarget},
 		{"POST", adminURL + "/v1/backup/export", security.RoleAdmin, noTarget},
+		{"POST", adminURL + "/v1/backup/feed", security.RoleAdmin, noTarget},
 	} {
 		for role, list := range senders {
 			expected := test.statusCode

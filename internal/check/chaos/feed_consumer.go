@@ -70,9 +70,10 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()
 	position, saveTime := maps.Clone(c.checkpoint), time.Now()
+	var resolved int64
 	for batch, err := range c.client.FollowFeed(ctx, position) {
 		if err == nil {
-			err = c.recordBatch(&batch)
+			err, resolved = errors.Join(checkTimestamps(&batch, resolved), c.recordBatch(&batch)), batch.ResolvedTimestamp
 		}
 		if finalTime := c.finalTime.Load(); err == nil && finalTime != nil && batch.CompleteTime.After(*finalTime) {
 			var feedCount int
@@ -88,6 +89,18 @@ func (c *feedConsumer) consumeRecords(ctx context.Context, lifetime time.Duratio
 		}
 	}
 	return nil
+}
+
+// checkTimestamps requires that the resolved timestamp of the previous batch covers no record of batch (P10). Those of a batch do not decrease.
+func checkTimestamps(batch *client.FeedBatch, resolved int64) error {
+	if len(batch.Entries) == 0 || resolved == 0 {
+		return nil
+	}
+	first, err := batch.Entries[0].DecodeRecord()
+	if err == nil && first.Timestamp <= resolved {
+		return fmt.Errorf("record %s has timestamp %d, but follows the resolved timestamp %d", batch.Entries[0].ID, first.Timestamp, resolved)
+	}
+	return err
 }
 
 // findSampledShard returns the shard whose keyPrefix occurs in record, or -1. A key stays in the history of its first shard

@@ -17,7 +17,7 @@ const (
 
 // updateCompleteTime takes a read that began at readTime, reached the end of the feed, and found the resolved timestamp.
 func (s *section) updateCompleteTime(readTime Time, timestamp kv.Timestamp) {
-	resolvedTime := Time((timestamp + 1).GetMilliseconds() - 1)
+	resolvedTime := Time(timestamp.RoundDown().GetMilliseconds())
 	// The timestamp of an idle shard is old until a read has made the shard commit an entry.
 	hasAdvanced := s.timestamp != 0 && timestamp != s.timestamp
 	switch s.timestamp = timestamp; {

@@ -128,7 +128,7 @@ func (h *harness) readFeed(shard int) error {
 	state, now := h.states[shard], time.UnixMilli(int64(h.now))
 	batch := client.FeedBatch{
 		Shard: shard, Cursor: state.GetFeedEnd().String(), CompleteTime: now,
-		Raw: client.RawFeedStatus{LogTime: time.Duration(state.GetTime()), ReplyTime: now, EpochKey: h.epochKey},
+		Raw: client.RawFeedStatus{LogTime: time.Duration(state.GetTime()), ReplyTime: now, EpochKey: h.epochKey, Timestamp: int64(state.GetTimestamp())},
 	}
 	if h.omitsLogTime {
 		batch.Raw = client.RawFeedStatus{}
@@ -169,7 +169,7 @@ func (h *harness) flushSegment() { require.NoError(h.t, h.writer.storeSegment(h.
 func (h *harness) storeBases(minTime Time) {
 	for shard, state := range h.states {
 		id, isDue := h.writer.planBase(shard, minTime)
-		if id.time = h.now; !isDue {
+		if id.time = computeBaseTime(h.now, state.GetTimestamp()); !isDue {
 			continue
 		}
 		var file bytes.Buffer

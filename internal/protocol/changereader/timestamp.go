@@ -27,3 +27,6 @@ func (t Timestamp) GetTime() time.Time { return time.UnixMicro(int64(t)).UTC() }
 func (t Timestamp) RoundUp() Timestamp {
 	return t - t%timestampsPerMillisecond + timestampsPerMillisecond - 1
 }
+
+// RoundDown returns the last timestamp up to t that ends a millisecond, or 0.
+func (t Timestamp) RoundDown() Timestamp { return max(t-(t+1)%timestampsPerMillisecond, 0) }
