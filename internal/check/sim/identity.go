@@ -6,7 +6,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
-	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const identityCheckProbability = 0.03
@@ -124,10 +123,11 @@ func (c *cluster) checkReplacedDirectories() {
 	if len(c.nodes) < 3 {
 		return
 	}
-	var images []vfs.Image
+	// A later state of a shared log would reveal the rollback too.
+	var images []machineImage
 	for _, n := range c.nodes {
 		n.endProcess(exitKill, 0)
-		images = append(images, n.disk.CaptureImage(dataDirectory))
+		images = append(images, n.captureMachineImage())
 	}
 	c.checkConvergence()
 	for _, n := range c.nodes {
@@ -141,7 +141,7 @@ func (c *cluster) checkReplacedDirectories() {
 	}
 	for index, n := range c.nodes {
 		n.endProcess(exitPowerLoss, 0)
-		n.disk.RollBack(dataDirectory, images[index])
+		n.rollBackMachine(images[index])
 		// The list of directories must suffice, because release 0.4.0 has recorded no log ends.
 		clear(n.logEnds)
 		clear(n.grantEnds)
