@@ -33,5 +33,3 @@ A carried timestamp is never limited, so whoever supplies one can move a shard's
 ## Milliseconds
 
 Stamps have milliseconds, and the microseconds count entries. A busy shard then has higher timestamps within a millisecond than an idle one, so a cut in the middle of one can hold a client's second write without its first. Backups and exports round the cut up to the end of its millisecond.
-
-COSTSECTION

@@ -17,7 +17,7 @@ import (
 const ReadyPrefix = "ready"
 
 // maxRetainedOutputSize bounds Process.GetOutput, in bytes.
-const maxRetainedOutputSize = 64 << 10
+const maxRetainedOutputSize = 256 << 10
 
 // Process is a leasekv command that runs as a child of this process and never outlives it.
 // It lets tests and demonstrations run a supervisor in the same way as a user does.

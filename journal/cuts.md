@@ -1,0 +1,37 @@
+# Backups and exports as cuts
+
+**Problem.** Each shard was copied at its own time. Writers that pay from twelve keys in turn leave amounts that decrease along those keys by at most 1, and a live export showed states such as `[5 5 17 5 4 4 17 5 4 4 4 4]`. With payments across slots, that would create or lose money.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each shard starts a snapshot at an agreed future timestamp | Rejected by reading. All shards write at once, a snapshot in progress conflicts with it, and one failed download repeats every shard |
+| Read the feeds after the copies | Rejected. The default feed covers 13 minutes at peak, and seconds under a bulk load |
+| **Read the feeds during the copies, then replay each copy up to the highest** | Chosen |
+| Store the records beside the copies, and replay them in the restore | Rejected. It saves the backup's memory, but the manifest's counts would be wrong, and `verify` would not cover the result |
+| For an export, load only the keys that the records touch | Not built. A hold's row needs the final state of all its keys, so it takes two passes over each file |
+
+The feeds are read through the admin ports, so a backup needs no further address or role. The cut needs no round of its own: each copy already has the acknowledged writes of its slots, so the highest timestamp of the copies covers them all.
+
+**The list of shards is not trusted.** A shard can be added, or retired with unread records, during a backup. Instead of confirming the list, the replay proves that it is complete: each slot is followed from its copy through every `slots-out` and `slots-in` up to the cut, and its last owner must have resolved the cut. Otherwise all shards are copied again.
+
+`export --resume` was removed. It kept the rows of shards from an earlier run, which no cut contains.
+
+Three planted defects are each caught by `TestEveryDefectIsDetectedInCuts`: no replay, a replay beyond the cut, and no records from a slot's later owner.
+
+## The archive
+
+The archiver dated each record by the leader's clock, clamped into the interval between two of its own reads. Those intervals differ between shards, so a time was no cut whenever the clocks differed. Records now keep their timestamps, and a segment is complete up to the shard's resolved timestamp.
+
+Using timestamps unconditionally was rejected. A shard whose clocks were once a year ahead keeps counting from there, so its bases would be dated a year ahead, none would become due, and no time near the present could be restored. Beyond 5 s of difference, the archiver's clock therefore dates the records as before.
+
+`latest` is no cut. The last cut would drop every shard's records since the earliest gap or outage of any one.
+
+The archiver does not use the change reader. Its order makes a target wait for the source's feed, and the archiver must store each shard's records at once, whichever other shard is down. A restore derives the order from the segments' headers, because `archive check` must work without the private key. So the rule that a `slots-in` continues a `slots-out` still has two implementations: `backup/change_log.go` and `archive/chain.go`.
+
+## Why shards still start without a slot table
+
+Giving every shard a table at `init` was meant to remove the branches for shards without one. It would remove none: shards at feature version 5, stored logs and backups, and clusters without a configuration group all need them, because a new epoch disables a table and only a group can reassign slots.
+It would also change a cluster that has never moved a slot for the worse. `recover` and `restore --shard` would need the group and a leader in every shard, a restore would drop the feed, and a feed from the oldest record would wait for all shards.
+A table that a new epoch keeps until the first move is the same mode under another name. The group must become mandatory first, and a reassignment must work without the shards that it does not concern.
