@@ -45,9 +45,9 @@ func (b slotBackend) ConfirmSlotReport(ctx context.Context) (adminapi.SlotReport
 	})
 }
 
-func (b slotBackend) ProposeMoveStep(ctx context.Context, step kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error) {
-	if mustBePlanned {
-		if err := b.checkPlanned(&step); err != nil {
+func (b slotBackend) ProposeMoveSteps(ctx context.Context, steps []kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error) {
+	for index := 0; mustBePlanned && index < len(steps); index++ {
+		if err := b.checkPlanned(&steps[index]); err != nil {
 			return adminapi.StepResult{}, err
 		}
 	}
@@ -60,8 +60,15 @@ func (b slotBackend) ProposeMoveStep(ctx context.Context, step kv.MoveStep, must
 			}
 			done(result, errors.Join(err, reportErr))
 		}
-		if err := b.node.replica.ProposeMoveStep(step, mover.ComputeImportLimit(b.GetView().MemoryLimit), complete); err != nil {
-			complete(false, err)
+		for index, step := range steps {
+			onResult := complete
+			if index < len(steps)-1 {
+				onResult = func(bool, error) {} // A chunk is applied only after its predecessor.
+			}
+			if err := b.node.replica.ProposeMoveStep(step, mover.ComputeImportLimit(b.GetView().MemoryLimit), onResult); err != nil {
+				complete(false, err)
+				return
+			}
 		}
 	})
 }

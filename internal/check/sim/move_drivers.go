@@ -116,6 +116,15 @@ func (c shardClient) ProposeStep(step kv.MoveStep) (bool, error) {
 	return isApplied, err
 }
 
+// ProposeChunks lets each step meet its own faults.
+func (c shardClient) ProposeChunks(steps []kv.MoveStep) (bool, error) {
+	last := len(steps) - 1
+	for _, step := range steps[:last] {
+		c.sendStep(c.shard, step, func(bool, error) {})
+	}
+	return c.ProposeStep(steps[last])
+}
+
 func (c shardClient) OpenSnapshot() (mover.ChunkReader, error) {
 	reader, hasReply := new(chunkList), false
 	c.shard.readSnapshot(func(chunks [][]byte) { *reader, hasReply = chunks, true })

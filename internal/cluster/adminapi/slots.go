@@ -15,6 +15,8 @@ const (
 	SlotsPath = "/v1/slots"
 	// MoveStepPath takes a kv.MoveStep on a leader, and returns a StepResult.
 	MoveStepPath = "/v1/slots/step"
+	// MoveChunksPath is MoveStepPath for a list of chunks. Its result is that of the last.
+	MoveChunksPath = "/v1/slots/chunks"
 	// MovePath takes a MoveRequest on any node of the move's source, and returns a MoveProgress.
 	MovePath = "/v1/slots/move"
 	// FoundingPath takes a FoundingRequest.

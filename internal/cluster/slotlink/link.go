@@ -27,6 +27,7 @@ var errRemoteData = errors.New("only a node of the shard can read its records")
 type Client interface {
 	GetSlotReport(ctx context.Context, node topology.Node) (adminapi.SlotReport, error)
 	ProposeMoveStep(ctx context.Context, node topology.Node, step kv.MoveStep) (adminapi.StepResult, error)
+	ProposeMoveChunks(ctx context.Context, node topology.Node, steps []kv.MoveStep) (adminapi.StepResult, error)
 	CloseIdleConnections()
 }
 
@@ -111,12 +112,25 @@ func (l *Link) ReadStatus() (mover.Status, error) {
 
 // ProposeStep implements mover.Shard.
 func (l *Link) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
+	return l.callLeader(func(ctx context.Context) (adminapi.StepResult, error) {
+		return l.client.ProposeMoveStep(ctx, l.leader, step)
+	})
+}
+
+// ProposeChunks implements mover.Shard.
+func (l *Link) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
+	return l.callLeader(func(ctx context.Context) (adminapi.StepResult, error) {
+		return l.client.ProposeMoveChunks(ctx, l.leader, steps)
+	})
+}
+
+func (l *Link) callLeader(propose func(context.Context) (adminapi.StepResult, error)) (isApplied bool, err error) {
 	if err := l.findLeader(); err != nil {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, stepTimeout)
 	defer cancel()
-	result, err := l.client.ProposeMoveStep(ctx, l.leader, step)
+	result, err := propose(ctx)
 	if l.storeReport(l.leader, result.SlotReport); result.MemoryRefusal != "" {
 		return false, fmt.Errorf("%w%s", replica.ErrImportTooLarge, strings.TrimPrefix(result.MemoryRefusal, replica.ErrImportTooLarge.Error()))
 	}

@@ -118,3 +118,12 @@ func (s meteredShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) 
 	}
 	return isApplied, err
 }
+
+func (s meteredShard) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
+	if isApplied, err = s.Link.ProposeChunks(steps); isApplied {
+		for _, step := range steps {
+			s.move.copiedSize += int64(len(step.Data))
+		}
+	}
+	return isApplied, err
+}

@@ -45,6 +45,12 @@ func (c *Client) GetSlotReport(ctx context.Context, node topology.Node) (report 
 	return report, err
 }
 
+// ProposeMoveChunks implements slotlink.Client. ctx must have a deadline.
+func (c *Client) ProposeMoveChunks(ctx context.Context, node topology.Node, steps []kv.MoveStep) (result adminapi.StepResult, err error) {
+	err = c.sendIdempotentCommand(ctx, node, adminapi.MoveChunksPath, steps, &result)
+	return result, err
+}
+
 // ProposeMoveStep implements slotlink.Client. ctx must have a deadline.
 func (c *Client) ProposeMoveStep(ctx context.Context, node topology.Node, step kv.MoveStep) (result adminapi.StepResult, err error) {
 	err = c.sendIdempotentCommand(ctx, node, adminapi.MoveStepPath, step, &result)

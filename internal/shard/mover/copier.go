@@ -3,6 +3,7 @@ package mover
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -15,9 +16,8 @@ type copier struct {
 	snapshot ChunkReader
 	export   *kv.SlotExport
 	buffer   []byte
-	// step, if hasStep, is the first that the target is not known to have applied.
-	step    kv.MoveStep
-	hasStep bool
+	// steps have been read, and the target is not known to have applied them.
+	steps []kv.MoveStep
 }
 
 func (c *copier) closeSnapshot() (err error) {
@@ -43,20 +43,24 @@ func (c *copier) openExport(options *Options) (err error) {
 	return nil
 }
 
-// readStep sets hasStep.
+// readStep appends to steps.
 func (c *copier) readStep() (err error) {
-	for c.step, c.hasStep = c.export.TakeStep(); !c.hasStep && err == nil; c.step, c.hasStep = c.export.TakeStep() {
+	step, found := c.export.TakeStep()
+	for ; !found; step, found = c.export.TakeStep() {
 		if c.buffer, err = c.snapshot.ReadChunk(c.buffer); err == nil {
 			err = c.export.AddChunk(c.buffer)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	if err == nil && c.step.IsLast {
+	if c.steps = append(c.steps, step); step.IsLast {
 		return c.closeSnapshot()
 	}
-	return err
+	return nil
 }
 
-// copyChunk proposes the next step of the export. Replicas order their records differently, so only
+// copyChunk proposes the next steps of the export. Replicas order their records differently, so only
 // the mover that has opened an import can complete its chunks. The others wait for it until StallTimeout.
 func (m *Mover) copyChunk(source, target *Status) (delay time.Duration, err error) {
 	c, isOpen := &m.copier, target.GetPhase(m.options.ID) == kv.PhaseCopying
@@ -68,25 +72,39 @@ func (m *Mover) copyChunk(source, target *Status) (delay time.Duration, err erro
 		if err := c.openExport(&m.options); err != nil {
 			return retryDelay, fmt.Errorf("open the source's snapshot: %w", err)
 		}
-	case isOpen && (c.step.Kind == kv.StepOpen || c.step.Number < target.Move.ChunkCount):
-		c.hasStep = false // The reply to that step was lost.
+	case isOpen:
+		// The replies to those steps were lost.
+		c.steps = slices.DeleteFunc(c.steps, func(step kv.MoveStep) bool { return step.Kind == kv.StepOpen || step.Number < target.Move.ChunkCount })
 	}
-	if !c.hasStep && c.step.IsLast {
-		return retryDelay, nil
+	maxCount := 1
+	if isOpen && target.Timestamp != 0 { // A shard without a timestamp may run the previous release.
+		maxCount = m.pacer.getChunkCount()
 	}
-	if !c.hasStep {
+	for len(c.steps) < maxCount && c.snapshot != nil && measureSteps(c.steps) < maxCount*m.options.StepSize {
 		if err := c.readStep(); err != nil {
 			m.Cancel(fmt.Errorf("read the source's snapshot: %w", err))
 			return 0, m.cause
 		}
 	}
-	if c.step.Kind == kv.StepOpen {
-		c.step.ReservedSize = estimateMoveSize(source)
+	steps := c.steps[:min(len(c.steps), maxCount)]
+	if len(steps) == 0 {
+		return retryDelay, nil
 	}
-	if delay, err = m.proposeToTarget(c.step); delay == 0 {
-		c.hasStep = false
+	if steps[0].Kind == kv.StepOpen {
+		steps[0].ReservedSize = estimateMoveSize(source)
 	}
-	return max(delay, m.pacer.computeDelay(len(c.step.Data), err != nil || m.options.IsCongested())), err
+	if delay, err = m.proposeToTarget(steps...); delay == 0 {
+		c.steps = c.steps[len(steps):]
+	}
+	return max(delay, m.pacer.computeDelay(len(steps), measureSteps(steps), err != nil || m.options.IsCongested())), err
+}
+
+// measureSteps returns the size of their data. A step with a large value exceeds Options.StepSize.
+func measureSteps(steps []kv.MoveStep) (size int) {
+	for _, step := range steps {
+		size += len(step.Data)
+	}
+	return size
 }
 
 // estimateMoveSize assumes that all slots of the source have the same size. The target also checks its memory at each step.

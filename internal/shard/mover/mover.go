@@ -115,7 +115,7 @@ func (m *Mover) GetCause() error { return cmp.Or(m.cause, ErrSuperseded) }
 // Close releases the source's snapshot.
 func (m *Mover) Close() error { return m.copier.closeSnapshot() }
 
-// AdvanceMove reads both shards, and proposes at most one step. While the outcome is pending, the caller
+// AdvanceMove reads both shards, and proposes at most one step, or one run of chunks. While the outcome is pending, the caller
 // repeats the call after delay, also after an error.
 func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Duration, err error) {
 	source, err := m.options.Source.ReadStatus()
@@ -219,16 +219,25 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 
 func (m *Mover) proposeToSource(step kv.MoveStep) (delay time.Duration, err error) {
 	step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.SourceEpoch, m.sourceFloor
-	return proposeStep(m.options.Source, step)
+	return proposeSteps(m.options.Source, step)
 }
 
-func (m *Mover) proposeToTarget(step kv.MoveStep) (delay time.Duration, err error) {
-	step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.TargetEpoch, m.targetFloor
-	return proposeStep(m.options.Target, step)
+// proposeToTarget takes several steps only if they are chunks.
+func (m *Mover) proposeToTarget(steps ...kv.MoveStep) (delay time.Duration, err error) {
+	for index := range steps {
+		step := &steps[index]
+		step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.TargetEpoch, m.targetFloor
+	}
+	return proposeSteps(m.options.Target, steps...)
 }
 
-func proposeStep(shard Shard, step kv.MoveStep) (delay time.Duration, err error) {
-	isApplied, err := shard.ProposeStep(step)
+func proposeSteps(shard Shard, steps ...kv.MoveStep) (delay time.Duration, err error) {
+	step, isApplied := steps[0], false
+	if len(steps) == 1 {
+		isApplied, err = shard.ProposeStep(step)
+	} else {
+		isApplied, err = shard.ProposeChunks(steps)
+	}
 	if errors.Is(err, replica.ErrImportTooLarge) {
 		return retryDelay, err
 	}

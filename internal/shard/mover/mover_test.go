@@ -1,6 +1,8 @@
 package mover
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,10 +22,13 @@ var lowerHalf, upperHalf = slot.Set{{Last: slot.Count/2 - 1}}, slot.Set{{First: 
 
 // localShard is a Shard of one state. It is also the ChunkReader of its snapshot.
 type localShard struct {
-	state    *kv.State
-	index    raft.Index
-	snapshot *kv.Snapshot
-	isFull   bool
+	// Only the first half of the run of chunks with the number failingChunkRun is applied.
+	chunkRunCount, failingChunkRun int
+	state                          *kv.State
+	index                          raft.Index
+	snapshot                       *kv.Snapshot
+	isFull                         bool
+	reportedTimestamp              kv.Timestamp
 	// feedCapacity applies from the next entry on.
 	feedCapacity int64
 	// afterSnapshot, unless nil, is applied once a snapshot has begun.
@@ -44,7 +49,9 @@ func newAdoptedShard(t *testing.T, slots slot.Set) *localShard {
 }
 
 func (s *localShard) ReadStatus() (Status, error) {
-	return NewStatus(s.state), nil
+	status := NewStatus(s.state)
+	status.Timestamp = s.reportedTimestamp
+	return status, nil
 }
 
 func (s *localShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
@@ -56,6 +63,17 @@ func (s *localShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	var result kv.Result
 	err = s.state.ApplyBatch(wire.AppendBytes(s.state.AppendStamp(nil, kv.Stamp{FeedCapacity: s.feedCapacity}), step.AppendCommand(nil)), &result, nil)
 	return result.Kind == kv.ResultOK, err
+}
+
+func (s *localShard) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
+	s.chunkRunCount++
+	for index := 0; index < len(steps) && err == nil; index++ {
+		if s.chunkRunCount == s.failingChunkRun && index == len(steps)/2 {
+			return false, errors.New("the leader has failed")
+		}
+		isApplied, err = s.ProposeStep(steps[index])
+	}
+	return isApplied, err
 }
 
 func (s *localShard) OpenSnapshot() (ChunkReader, error) {
@@ -124,6 +142,26 @@ func TestSlotMovesIfItsLastWriteExceedsTheRemainder(t *testing.T) {
 	require.Equal(t, len(value), size)
 }
 
+func TestCopyNeedsFewRoundTripsAndContinuesAfterAPartialRun(t *testing.T) {
+	const keyCount, valueSize = 400, defaultStepSize / 2 // Each key fills a chunk.
+	for _, timestamp := range []kv.Timestamp{0, 1} {
+		source, target := newAdoptedShard(t, lowerHalf), newAdoptedShard(t, nil)
+		target.reportedTimestamp, target.failingChunkRun = timestamp, 10
+		for index := range keyCount {
+			command := kv.Command{Op: kv.OpSet, Keys: [][]byte{fmt.Append(nil, "{b}", index)}, Values: [][]byte{make([]byte, valueSize)}}
+			require.NoError(t, source.state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
+		}
+		require.NoError(t, runMove(t, 2, source, target))
+		require.Equal(t, keyCount, target.state.CountKeys())
+		if timestamp == 0 {
+			require.Zero(t, target.chunkRunCount, "the previous release takes no runs of chunks")
+		} else {
+			require.Greater(t, target.chunkRunCount, target.failingChunkRun)
+			require.Less(t, target.chunkRunCount, keyCount/10)
+		}
+	}
+}
+
 func TestPlanWithoutSlotsIsRefused(t *testing.T) {
 	_, err := New(Options{Plan: Plan{ID: 2}})
 	require.ErrorContains(t, err, "0 slot ranges")
@@ -174,11 +212,11 @@ func TestRestoredCopyIsSelectedOnlyWithAHigherVersion(t *testing.T) {
 func TestPaceFollowsCongestionWithinItsBounds(t *testing.T) {
 	var p pacer
 	for range 1000 {
-		require.GreaterOrEqual(t, p.computeDelay(maxRate, false), time.Second)
+		require.GreaterOrEqual(t, p.computeDelay(1, maxRate, false), time.Second)
 	}
-	require.Equal(t, 2*time.Second, p.computeDelay(maxRate, true))
+	require.Equal(t, 2*time.Second, p.computeDelay(1, maxRate, true))
 	for range 10 {
-		p.computeDelay(minRate, true)
+		p.computeDelay(1, minRate, true)
 	}
-	require.Equal(t, time.Second, p.computeDelay(minRate, true))
+	require.Equal(t, time.Second, p.computeDelay(1, minRate, true))
 }

@@ -81,7 +81,7 @@ func (r *Reassignment) assignSlots(statuses []kv.SlotStatus, answers []Status) e
 	selected, err := selectCopies(statuses, r.rankCopy)
 	for index := 0; err == nil && index < len(statuses); index++ {
 		if participant := &r.Participants[index]; statuses[index].GetPhase(r.ID) == kv.PhaseFenced {
-			_, err = proposeStep(participant.Shard, kv.MoveStep{
+			_, err = proposeSteps(participant.Shard, kv.MoveStep{
 				Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index], Timestamp: answers[index].carryTimestamp(highest),
 			})
 		}

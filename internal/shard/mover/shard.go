@@ -35,6 +35,9 @@ type Shard interface {
 	ReadStatus() (Status, error)
 	// ProposeStep is replica.Replica.ProposeMoveStep on the leader. After an error, the step may still be applied.
 	ProposeStep(step kv.MoveStep) (isApplied bool, err error)
+	// ProposeChunks proposes consecutive steps of the kind kv.StepChunk without waiting between them, and reports
+	// whether the last was applied. It needs raft.FeatureVersionCuts.
+	ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error)
 	// OpenSnapshot returns a snapshot that is no older than the replica's present state.
 	OpenSnapshot() (ChunkReader, error)
 	// ReadEffects is kv.State.ReadMoveEffects.
