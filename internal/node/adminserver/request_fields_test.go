@@ -19,7 +19,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-// requestBodies has a value of the body of each path whose handler in release 0.4.0 refuses unknown fields.
+// requestBodies has a value of the body of each path whose handler in release 0.5.0 refuses unknown fields.
 var requestBodies = map[string]any{
 	adminapi.ActivatePath: adminapi.EmptyBody{}, adminapi.ConfigurationPath: adminapi.DocumentRequest{}, adminapi.FaultsPath: faultapi.Settings{},
 	adminapi.FencePath: replica.FenceRequest{}, adminapi.FoundingPath: adminapi.FoundingRequest{}, adminapi.GatewayFaultsPath: faultapi.GatewayFaults{},
@@ -51,14 +51,13 @@ func collectJSONFields(fields map[string]bool, prefix string, valueType reflect.
 	}
 }
 
-// The file holds the result of collectJSONFields in the source of release 0.4.0.
-func TestRequestBodiesHaveNoFieldThatFourthReleaseRefuses(t *testing.T) {
-	// A sender sets these only in a request that release 0.4.0 could not execute.
+// The file holds the result of collectJSONFields in the source of release 0.5.0.
+func TestRequestBodiesHaveNoFieldThatThePreviousReleaseRefuses(t *testing.T) {
+	// A sender sets these only in a request that release 0.5.0 could not execute.
 	conditionalFields := []string{
-		adminapi.MoveStepPath + ".LastGeneration", adminapi.StartEpochPath + ".feature_version", adminapi.GatewayFaultsPath + ".is_clock_stopped",
-		adminapi.StartEpochPath + ".disabled_slots", adminapi.MoveStepPath + ".Timestamp",
+		adminapi.MoveStepPath + ".Timestamp", adminapi.MoveStepPath + ".HasPinnedIDs", adminapi.GatewayFaultsPath + ".cut_machines",
 	}
-	data, err := os.ReadFile("testdata/request-fields-0.4.0.txt")
+	data, err := os.ReadFile("testdata/request-fields-0.5.0.txt")
 	require.NoError(t, err)
 	releasedFields, fields := strings.Fields(string(data)), map[string]bool{}
 	for path, body := range requestBodies {
@@ -66,11 +65,11 @@ func TestRequestBodiesHaveNoFieldThatFourthReleaseRefuses(t *testing.T) {
 	}
 	for name, isOmitted := range fields {
 		if !slices.Contains(releasedFields, name) {
-			require.Contains(t, conditionalFields, name, "release 0.4.0 refuses this field")
+			require.Contains(t, conditionalFields, name, "release 0.5.0 refuses this field")
 			require.True(t, isOmitted, "the zero value of %s must be omitted", name)
 		}
 	}
 	for _, name := range releasedFields {
-		require.Contains(t, fields, name, "release 0.4.0 sends this field")
+		require.Contains(t, fields, name, "release 0.5.0 sends this field")
 	}
 }
