@@ -193,7 +193,10 @@ func (c *Client) discoverFeeds(ctx context.Context, knownCount int, merger *feed
 			return fmt.Errorf("%w: the cluster has no feed of shard %d, which release 0.4.0 has retired or a restore has omitted: "+
 				"reconcile its last records, and remove it from the checkpoint", ErrFeedTrimmed, knownCount-1)
 		}
-		for isSet := merger.setShardCount(ctx, startTime, feedCount); isSet && followedCount < feedCount; followedCount++ {
+		if !merger.setShardCount(ctx, startTime, feedCount) {
+			break
+		}
+		for ; followedCount < feedCount; followedCount++ {
 			followShard(followedCount)
 		}
 	}

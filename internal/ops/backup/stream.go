@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
@@ -78,8 +79,8 @@ func VisitStateChunks(ctx context.Context, state *kv.State, visit func(chunk []b
 	defer snapshot.Close()
 	for readChunk := newChunkReader(snapshot); ; {
 		chunk, err := readChunk()
-		if err != nil {
-			return nil //nolint:nilerr // The only error is io.EOF.
+		if errors.Is(err, io.EOF) {
+			return nil
 		}
 		if err := cmp.Or(context.Cause(ctx), visit(chunk)); err != nil {
 			return err
