@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"crypto/tls"
 	"os"
+	"os/exec"
 	"strconv"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
@@ -67,4 +69,31 @@ func TestRelayPassesOnTheCloseOfAClientWithAFullSocket(t *testing.T) {
 	require.NoError(t, cluster.Faults.HealNodes(ctx, cluster.Topology.Nodes))
 	testcluster.WaitForValue(t, "1", func() string { return strconv.Itoa(monitor.readCounter("connected_clients")) })
 	require.Contains(t, []string{"0", "1"}, monitor.executeCommand("GET counter"))
+}
+
+func TestReplacementKeepsAllTLSConnectionsThatTheDescriptorLimitAdmits(t *testing.T) {
+	t.Parallel()
+	g := newSecuredGateway(t, testcluster.Start(t, testcluster.Options{ReplicaCount: 1, UsesTLS: true}))
+	arguments := []string{"-c", `ulimit -n 4096 && exec "$@"`, "sh", testcluster.GetBinary(t), "gateway", "--threads", "1", "--listen", "127.0.0.1:0"}
+	process, err := supervisor.StartCommand(exec.Command("sh", append(arguments, g.arguments...)...))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = process.Stop() })
+	testcluster.WaitForOutput(t, process, "listens on")
+	g.address = readyPattern.FindStringSubmatch(process.GetOutput())[1]
+
+	var connections []*connection
+	for {
+		c := g.dialGateway()
+		if reply := c.executeCommand("AUTH admin " + g.admin.Secret); reply != "OK" {
+			require.Contains(t, reply, "max number of clients reached")
+			require.NoError(t, c.Close())
+			break
+		}
+		connections = append(connections, c)
+	}
+	require.GreaterOrEqual(t, len(connections), 1000)
+	g.replaceGateway()
+	for _, c := range connections {
+		c.runScript("PING => PONG")
+	}
 }

@@ -1,7 +1,6 @@
 package sharedread
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +15,8 @@ import (
 
 const (
 	// A read waits up to MaxHoldTime for the node to unlock its table or to apply an entry. At the node it would
-	// wait as long, and add to an overload. It waits only StallTimeout for a round, or for a node that publishes nothing.
+	// wait as long, and add to an overload. It waits only StallTimeout for a round, or for a node that publishes nothing,
+	// unless recent reads have waited for half as long. Both waits include a round trip between the machines.
 	MaxHoldTime, StallTimeout = 80 * time.Millisecond, 15 * time.Millisecond
 	// MaxRecordSize bounds the records of one read together.
 	MaxRecordSize = 16 << 10
@@ -85,6 +85,8 @@ type request[W any] struct {
 	round         awaitedRound
 	// holdStartTime is 0 until the request is held.
 	holdStartTime clock.Instant
+	// holdStartIndex is the last applied index that the reader had seen by then.
+	holdStartIndex raft.Index
 }
 
 // attempt is a lookup that awaits its clock reading.
@@ -287,15 +289,20 @@ func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Read
 	case current.viewStatus == kv.ViewUnsupported:
 		current.Status = readlink.StatusDeclined
 	case current.viewStatus != kv.ViewCurrent:
-		r.holdStartTime = cmp.Or(r.holdStartTime, now.Raw)
+		if r.holdStartTime == 0 {
+			r.holdStartTime, r.holdStartIndex = now.Raw, r.reader.appliedIndex
+		}
 		if current.isAwaitingRound && isClockRunning {
-			if current.HoldTime >= StallTimeout {
+			isOverdue := current.HoldTime >= r.reader.getStallTimeout(now.Raw)
+			if isOverdue {
 				r.reader.overdueRound = r.round
 			}
-			return current.HoldTime >= StallTimeout
+			return isOverdue
 		}
 		isStalled := r.reader.detectStall(now.Raw) || !isClockRunning
-		if !isStalled || current.viewStatus == kv.ViewPending && len(r.keys) > 0 {
+		if !isStalled && r.reader.appliedIndex > r.holdStartIndex { // The node works off a backlog.
+			current.Status = readlink.StatusBusy
+		} else if !isStalled || current.viewStatus == kv.ViewPending && len(r.keys) > 0 {
 			current.Status = readlink.StatusDeclined
 		}
 		return isStalled || current.HoldTime >= MaxHoldTime
@@ -304,6 +311,7 @@ func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Read
 		(lease.IsValidAt(now) || defect.SharedReadIgnoresExpiry) &&
 		(isClockRunning && lease.Start.Raw > q.lastStopTime || defect.SharedReadIgnoresStop):
 		current.Status = readlink.StatusAnswered
+		r.reader.recordHold(now.Raw, current.HoldTime)
 	}
 	return true
 }

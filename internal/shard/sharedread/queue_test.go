@@ -41,7 +41,7 @@ func newTestLeader(t *testing.T) *testLeader {
 	l.state.ShareKeys(func() kv.SharedMemory { return l })
 	l.offer.SetSlots(slot.NewEvenMap(1).GetSlots(0))
 	l.queue = NewQueue(Options[string]{Clock: l, IsClockRunning: func() bool { return true }, FinishRequest: func(name *string, result *Result) {
-		text := []string{"", "declined", "unavailable"}[result.Status]
+		text := []string{"", "declined", "unavailable", "uncertain", "busy"}[result.Status]
 		for index := 0; text == "" && index < len(result.Values); index++ {
 			*name += "=" + string(result.Values[index].GetValue())
 		}
@@ -106,6 +106,47 @@ func TestHeldReadDelaysOnlyItsSlotAndIgnoresLaterCommits(t *testing.T) {
 	l.requireResults("{a}1=new; {a}3=", Untimed, "{a}2,{a}1")
 	l.now = l.now.Add(StallTimeout)
 	l.requireResults("{a}2,{a}1 declined; {a}1 declined; b=", Untimed, "{a}1", "b")
+}
+
+func TestStallTimeoutFollowsTheWaitsOfRecentReads(t *testing.T) {
+	l := newTestLeader(t)
+	l.published.Lease.Expiry = clock.Reading{Raw: 1e10, Boot: 1e10}
+	holdRead := func(holdTime time.Duration, expected string) {
+		t.Helper()
+		l.publishKeys("a", "")
+		l.requireResults("", Untimed, "a")
+		l.now = l.now.Add(holdTime)
+		l.requireResults(expected, Untimed)
+		l.applySet("a", "1")
+		l.publishKeys("", "")
+		l.queue.RunQueue()
+		l.results = nil
+	}
+	holdRead(StallTimeout, "a declined")
+	holdRead(StallTimeout*4/5, "")
+	holdRead(StallTimeout*3/2, "")
+	holdRead(StallTimeout*3, "a declined")
+	l.now = l.now.Add(longestHoldLifetime)
+	holdRead(StallTimeout, "a declined")
+}
+
+func TestReadBehindABacklogIsBusyOnlyWhileTheNodeApplies(t *testing.T) {
+	for expected, isApplying := range map[string]bool{"a busy": true, "a declined": false} {
+		l := newTestLeader(t)
+		l.published.GrantID = 9
+		l.commits.AddCommit(9).StoreIndex(100)
+		l.publishKeys("a", "")
+		l.requireResults("", Untimed, "a")
+		for range MaxHoldTime / (10 * time.Millisecond) {
+			l.requireResults("", Untimed)
+			l.state.WithdrawKeys()
+			if l.now = l.now.Add(10 * time.Millisecond); isApplying {
+				l.applySet("b", "1")
+			}
+			l.publishKeys("a", "")
+		}
+		l.requireResults(expected, Untimed)
+	}
 }
 
 func TestReadsStopWaitingForALockedTable(t *testing.T) {

@@ -22,11 +22,16 @@ type Reader struct {
 	commits *grant.CommitTable
 	commit  *grant.Commit
 	grantID raft.GrantID
-	// overdueRound, unless its rounds is nil, was not confirmed within StallTimeout.
+	// overdueRound, unless its rounds is nil, was not confirmed within the stall timeout.
 	overdueRound awaitedRound
 	// Reads have waited for the successor of awaitedSequence since waitStartTime.
 	awaitedSequence uint64
 	waitStartTime   clock.Instant
+	// appliedIndex is that of the last valid lookup.
+	appliedIndex raft.Index
+	// longestHold is the longest wait of an answered read, up to longestHoldEndTime.
+	longestHold        time.Duration
+	longestHoldEndTime clock.Instant
 }
 
 // NewReader takes the memory that came with offer, and the commits of the service of this process.
@@ -42,7 +47,7 @@ func NewReader(offer *Offer, memory []byte, isOwnerAlive func() bool, commits *g
 // first success for a read, it sets requiredIndex to the highest commit index that anyone may have learned.
 func (r *Reader) resolvePending(status kv.ViewStatus, keySlot int, values []kv.SharedValue, requiredIndex *raft.Index) kv.ViewStatus {
 	published := r.view.GetPublished()
-	if *requiredIndex == 0 {
+	if r.appliedIndex = published.AppliedIndex; *requiredIndex == 0 {
 		commitIndex := published.CommitIndex
 		if published.GrantID != 0 && !defect.SharedReadIgnoresService {
 			if r.commit == nil || r.grantID != published.GrantID {
@@ -121,10 +126,26 @@ func (r *Reader) isOpen() bool {
 	return !r.view.IsClosed() && (r.isOwnerAlive() || defect.SharedReadIgnoresOwner)
 }
 
-// detectStall is called for a read that must wait. It reports whether the node has no lease, or has published nothing for StallTimeout.
+// longestHoldLifetime is the time for which one long wait raises the stall timeout.
+const longestHoldLifetime = time.Second
+
+func (r *Reader) recordHold(now clock.Instant, holdTime time.Duration) {
+	if holdTime > 0 && (holdTime >= r.longestHold || now >= r.longestHoldEndTime) {
+		r.longestHold, r.longestHoldEndTime = holdTime, now.Add(longestHoldLifetime)
+	}
+}
+
+func (r *Reader) getStallTimeout(now clock.Instant) time.Duration {
+	if now >= r.longestHoldEndTime {
+		return StallTimeout
+	}
+	return min(max(2*r.longestHold, StallTimeout), MaxHoldTime)
+}
+
+// detectStall is called for a read that must wait. It reports whether the node has no lease, or has published nothing for the stall timeout.
 func (r *Reader) detectStall(now clock.Instant) bool {
 	if sequence := r.view.LoadSequence(); sequence != r.awaitedSequence {
 		r.awaitedSequence, r.waitStartTime = sequence, now
 	}
-	return now.Sub(r.waitStartTime) >= StallTimeout || r.view.IsSuspended()
+	return now.Sub(r.waitStartTime) >= r.getStallTimeout(now) || r.view.IsSuspended()
 }
