@@ -47,6 +47,7 @@ class Row:
 
 
 SMALL_POOLS, LARGE_POOLS = "--connections 6000 --pools 2000", "--connections 16000 --pools 2000"
+LARGE_VALUES = "--key-prefix large: --keys 512 --value-size 524288 --read-timeout 1s --write-timeout 1s"
 ROWS = {
     "client": Row(0.8, 3, "--driver client", uses_gateways=False),
     "pipelined": Row(1, 4),
@@ -62,7 +63,8 @@ ROWS = {
     "writes-125k": Row(2, 10, "--write-rate 125000"),
     "hot-slot": Row(2, 10, "--hot-slot-fraction 0.333"),
     "bulk-load": Row(2, 10, bulk_flags="--key-prefix small: --keys 2000000 --value-size 100 --read-rate 0 --write-rate 800000 --write-timeout 1s"),
-    "large-values": Row(2, 10, bulk_flags="--key-prefix large: --keys 512 --value-size 524288 --read-rate 1000 --write-rate 200 --read-timeout 1s --write-timeout 1s"),
+    "large-writes": Row(2, 10, bulk_flags=f"{LARGE_VALUES} --read-rate 0 --write-rate 200"),
+    "large-reads": Row(2, 10, bulk_flags=f"{LARGE_VALUES} --read-rate 1000 --write-rate 0"),
     "overload": Row(2, 20, is_overload=True),
 }
 
@@ -207,7 +209,7 @@ def format_line(name: str, measurements: list[Measurement]) -> str:
     parts += [f"{medians['rate'] / 1000:.0f}k/s", f"lag {format_latency(medians['lag'])}", f"steal {medians['steal']:.1f}"]
     if "cores" in medians:
         parts.append(f"cores {medians['cores']:.1f} ({medians['gateway cores']:.1f})")
-    parts += [f"{key} {medians[key] / 1000:.1f}k/s" for key in ("bulk", "capacity") if key in medians]
+    parts += [f"{key} {medians[key]:.0f}/s" for key in ("bulk", "capacity") if key in medians]
     is_met = medians["read p99"] <= row.read_target_ms and medians["debit p99"] <= row.debit_target_ms and medians["rate"] >= 0.9 * medians.get("capacity", 0)
     parts.append(f"{'meets' if is_met else 'MISSES'} {row.read_target_ms:g}/{row.debit_target_ms:g}")
     if len(measurements) > 1:

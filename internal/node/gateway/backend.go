@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
@@ -59,6 +60,7 @@ type backend struct {
 	// watchedSessions have input that is paused, waiting or ended.
 	watchedSessions map[*session]struct{}
 	freeRequests    freeList[request]
+	largeBuffers    sync.Pool
 	freeQueues      freeList[slotQueue]
 	counters        counters
 	// sumStatistics includes those of the other workers.
@@ -146,6 +148,7 @@ func (b *backend) visitRouters(visit func(index int, router *router)) {
 	for index, shard := range b.shards {
 		visit(index, shard.main.router)
 		visit(index, shard.bulk.router)
+		visit(index, shard.paced.router)
 		visit(index, shard.scripts.router)
 		visit(index, shard.quorum.router)
 	}

@@ -11,21 +11,26 @@ import (
 
 func TestBulkTransfersAvoidTheMainRouter(t *testing.T) {
 	for name, test := range map[string]struct {
-		class                                 routing.Class
-		lastReplySize, requestCount, dataSize int
-		expectedMainCount, expectedBulkCount  int
+		class                                                    routing.Class
+		lastReplySize, requestCount, dataSize                    int
+		expectedMainCount, expectedBulkCount, expectedPacedCount int
 	}{
-		"first read":           {routing.Read, 0, 1, 20, 1, 0},
-		"first pipeline":       {routing.Read, 0, 300, 20, 0, 2},
-		"after a small reply":  {routing.Read, 10, 50, 20, 50, 0},
-		"after a large reply":  {routing.Read, windowSize, 300, 20, 0, 1},
-		"a few writes":         {routing.PlainWrite, 10, 50, 100, 50, 0},
-		"many bytes of writes": {routing.PlainWrite, 10, 50, 4000, 0, 50},
+		"first read":           {routing.Read, 0, 1, 20, 1, 0, 0},
+		"first pipeline":       {routing.Read, 0, 300, 20, 0, 2, 0},
+		"after a small reply":  {routing.Read, 10, 50, 20, 50, 0, 0},
+		"after a large reply":  {routing.Read, windowSize, 300, 20, 0, 1, 0},
+		"a few writes":         {routing.PlainWrite, 10, 50, 100, 50, 0, 0},
+		"many bytes of writes": {routing.PlainWrite, 10, 50, 4000, 0, 0, 50},
+		"many payments":        {routing.DeduplicatedWrite, 10, 200, 100, 0, 200, 0},
+		"after a payment":      {routing.PlainWrite, 10, 50, 4000, 0, 50, 0},
 	} {
 		simulated := newSimulation(t, 1)
 		s, shard := simulated.clients[0].session, simulated.backend.shards[0]
 		if test.lastReplySize > 0 {
 			s.recordReply(test.lastReplySize)
+		}
+		if name == "after a payment" {
+			s.paymentEndTime = simulated.backend.coarseTime + 1
 		}
 		for range test.requestCount {
 			r := s.newRequest(0, resp.Version2)
@@ -35,5 +40,6 @@ func TestBulkTransfersAvoidTheMainRouter(t *testing.T) {
 		s.RunQueue()
 		require.Equal(t, test.expectedMainCount, shard.main.router.CountUnsent(test.class), name)
 		require.Equal(t, test.expectedBulkCount, shard.bulk.router.CountUnsent(test.class), name)
+		require.Equal(t, test.expectedPacedCount, shard.paced.router.CountUnsent(test.class), name)
 	}
 }

@@ -90,12 +90,24 @@ func (l *freeList[T]) putValue(value *T) {
 	}
 }
 
+// reserveReply gives a large reply a used buffer. New ones would start a garbage collection every few milliseconds.
+func (r *request) reserveReply(size int) {
+	if size > bulkSize {
+		if buffer, isPooled := r.session.backend.largeBuffers.Get().([]byte); isPooled && cap(buffer)/2 <= size {
+			r.reply = buffer
+		}
+	}
+}
+
 // releaseRequest requires that neither a session nor a router holds r.
 func (b *backend) releaseRequest(r *request) {
 	if cap(r.data)+cap(r.reply) <= maxPooledSize {
 		*r = request{data: r.data[:0], reply: r.reply[:0]}
 		b.freeRequests.putValue(r)
 	} else {
+		if cap(r.reply) > bulkSize {
+			b.largeBuffers.Put(r.reply[:0]) //nolint:staticcheck // The slice header costs little beside such a buffer.
+		}
 		*r = request{} // The obsolete copy of a hedged read still points to r.
 	}
 }

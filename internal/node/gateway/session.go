@@ -28,7 +28,7 @@ const (
 )
 
 // bulkSize is the size in flight up to which a node admits the writes of a connection from its reserve.
-const bulkSize = 16 << 10
+const bulkSize = nodesession.BulkSize
 
 const uncertainPrefix, refusalPrefix = "UNCERTAIN the write may or may not take effect: ", "TRYAGAIN the request was not executed: "
 
@@ -56,6 +56,8 @@ type session struct {
 	expectedReplySize int
 	// progressTime is the earliest time from which the retry timeout of a request counts.
 	progressTime time.Duration
+	// paymentEndTime is nodesession.PaymentMemory after the last write with a request ID.
+	paymentEndTime time.Duration
 	// changedSlots may have a request that can start.
 	changedSlots []int
 	refusals     refusalSet
@@ -82,6 +84,7 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 	r.filterReply, r.valueCount = source.GetGatewayFilter(), source.CountReturnedValues()
 	if r.isScript, r.isReadOnlyScript, r.hasRules = source.IsScript(), source.IsReadOnlyScript(), source.HasRules(); source.IsDeduplicated() {
 		r.class, r.isSequenceable = routing.DeduplicatedWrite, readlink.IsWriteCommand(source.Arguments[0])
+		s.paymentEndTime = s.backend.coarseTime + nodesession.PaymentMemory
 	} else if source.IsWrite() {
 		r.class = routing.PlainWrite
 	} else {
@@ -230,6 +233,11 @@ func (s *session) isBulk(class routing.Class) bool {
 		return s.dataSize > bulkSize
 	}
 	return s.expectedReplySize > bulkSize || class.IsWrite() && s.dataSize > bulkSize
+}
+
+// isPaced reports whether a request may yield to payments. None of the session's own may wait behind it.
+func (s *session) isPaced(class routing.Class) bool {
+	return class == routing.PlainWrite && s.dataSize > bulkSize && s.backend.coarseTime >= s.paymentEndTime
 }
 
 func (s *session) recordReply(size int) {

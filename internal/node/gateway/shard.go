@@ -32,14 +32,18 @@ type shardRoute struct {
 type shardRoutes struct {
 	// bulk keeps large transfers from delaying the other clients of a connection, and leaves them the node's write reserve.
 	main, bulk, quorum *shardRoute
+	// paced carries the deep pipelines and large writes of clients without payments, which the leader may delay for seconds.
+	paced *shardRoute
 	// scripts keeps a slow script from delaying the other clients' debits.
 	scripts *shardRoute
 }
 
 func (b *backend) newShardRoutes(shard routing.Shard) shardRoutes {
 	routes := shardRoutes{
-		main: b.newShardRoute(shard, false), bulk: b.newBulkRoute(shard), scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
+		main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), paced: b.newShardRoute(shard, false),
+		scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
 	}
+	routes.paced.router.DeclareBulk()
 	routes.main.outageTime = b.coarseTime
 	routes.main.router.UseLinks(b)
 	routes.main.router.UseWriteLinks(&writeLinkHost{backend: b})
@@ -47,7 +51,7 @@ func (b *backend) newShardRoutes(shard routing.Shard) shardRoutes {
 }
 
 func (s shardRoutes) listRouters() []*router {
-	return []*router{s.main.router, s.bulk.router, s.scripts.router, s.quorum.router}
+	return []*router{s.main.router, s.bulk.router, s.paced.router, s.scripts.router, s.quorum.router}
 }
 
 func (s shardRoutes) selectRouter(r *request) *router {
@@ -56,16 +60,12 @@ func (s shardRoutes) selectRouter(r *request) *router {
 		return s.quorum.router
 	case r.queue.hasScripts:
 		return s.scripts.router
+	case r.queue.isPaced:
+		return s.paced.router
 	case r.queue.isBulk:
 		return s.bulk.router
 	}
 	return s.main.router
-}
-
-func (b *backend) newBulkRoute(shard routing.Shard) *shardRoute {
-	s := b.newShardRoute(shard, false)
-	s.router.DeclareBulk()
-	return s
 }
 
 func (b *backend) newShardRoute(shard routing.Shard, requiresQuorum bool) *shardRoute {

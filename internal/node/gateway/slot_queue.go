@@ -18,8 +18,8 @@ type slotQueue struct {
 	routedCount int
 	// isInterrupted is true from the return of an unanswered request until the routers have none left.
 	isInterrupted bool
-	// isBulk and hasScripts select one router for all the requests that are routed together.
-	isBulk, hasScripts bool
+	// isBulk, isPaced and hasScripts select one router for all the requests that are routed together.
+	isBulk, isPaced, hasScripts bool
 	// lastSent is the write of the newest attempt, until it is answered.
 	lastSent *request
 	// connection or channel carries lastSent. The other is nil.
@@ -68,7 +68,7 @@ func (q *slotQueue) startRequests() {
 		q.countRouted(r, 1)
 		if r == q.head {
 			q.lastSent, q.connection, q.source, q.isBulk = nil, nil, nil, r.session.isBulk(r.class)
-			q.hasScripts = r.isScript
+			q.isPaced, q.hasScripts = r.session.isPaced(r.class), r.isScript
 		}
 		r.session.backend.routeRequest(r)
 	}
