@@ -21,7 +21,7 @@ func TestBulkTransfersAvoidTheMainRouter(t *testing.T) {
 		"after a large reply":  {routing.Read, windowSize, 300, 20, 0, 1, 0},
 		"a few writes":         {routing.PlainWrite, 10, 50, 100, 50, 0, 0},
 		"many bytes of writes": {routing.PlainWrite, 10, 50, 4000, 0, 0, 50},
-		"many payments":        {routing.DeduplicatedWrite, 10, 200, 100, 0, 200, 0},
+		"many payments":        {routing.DeduplicatedWrite, 10, 50, 4000, 0, 50, 0},
 		"after a payment":      {routing.PlainWrite, 10, 50, 4000, 0, 50, 0},
 	} {
 		simulated := newSimulation(t, 1)

@@ -21,7 +21,7 @@ func (s *NodeServer) ListInfoSections() []InfoSection {
 		{"Stats", []InfoField{
 			{"lease_reads", counters.LeaseReads}, {"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},
 			{"applied_writes", counters.AppliedWrites}, {"refused_writes", counters.RefusedWrites},
-			{"uncertain_writes", counters.UncertainWrites}, {"redirects", counters.Redirects},
+			{"uncertain_writes", counters.UncertainWrites}, {"bulk_writes", counters.BulkWrites}, {"redirects", counters.Redirects},
 			{"feed_records", status.Feed.RecordCount}, {"feed_retained_records", status.Feed.RetainedCount},
 			{"hint_messages_sent", hintCounters.SentMessages}, {"hint_bytes_sent", hintCounters.SentBytes},
 			{"hint_messages_received", hintCounters.ReceivedMessages}, {"hint_messages_retried", hintCounters.RetriedMessages},

@@ -83,6 +83,7 @@ var counterMetrics = []counterMetric{
 	{"accepted_connections", connections, []string{"accepted"}},
 	{"refused_connections", connections, []string{"refused"}},
 	{"evicted_connections", connections, []string{"evicted"}},
+	{"bulk_writes", newCounter("bulk_writes_total", "Proposed writes that yield to payments."), nil},
 	{"redirects", newCounter("redirects_total", "Requests answered with MOVED."), nil},
 	{"invalid_requests", newCounter("invalid_requests_total", "Malformed or unsupported client requests."), nil},
 	{"failed_authentications", newCounter("failed_authentications_total", "Client logins with wrong credentials."), nil},

@@ -37,13 +37,13 @@ func (s *Session) DeclareClass(class writepolicy.Class) {
 	}
 }
 
-func (s *Session) markPayment(r *Request) { r.hasRequestID, s.class.paymentTime = true, r.arrivalTime }
+func (s *Session) markPayment(r *Request) { r.isPayment, s.class.paymentTime = true, r.arrivalTime }
 
 // classifyWrite returns the class of nextWrite.
 func (s *Session) classifyWrite(r *Request) writepolicy.Class {
 	evidence := &s.class
 	switch {
-	case r.hasRequestID:
+	case r.isPayment:
 		return writepolicy.Payment
 	case r.program != nil, evidence.declared == writepolicy.Payment, s.arrivalTime.Sub(evidence.paymentTime) < PaymentMemory:
 		return writepolicy.Ordinary

@@ -49,6 +49,15 @@ func TestOnlyBulkWritesArePaced(t *testing.T) {
 	}
 }
 
+func TestImportIsNoPayment(t *testing.T) {
+	h := newPacedHarness(t)
+	h.session.DeclareClass(writepolicy.Bulk)
+	write := kv.Command{Op: kv.OpImportKey, Keys: [][]byte{testKey}, RequestID: []byte("import"), Retention: time.Hour}
+	require.NoError(t, h.session.QueueWrite(&incrementCommand, resp.Version2, 0, &write))
+	h.session.RunQueue()
+	require.Empty(t, h.proposals)
+}
+
 func TestPaymentReleasesThePacedWritesBeforeIt(t *testing.T) {
 	h := newPacedHarness(t)
 	h.sendPipeline(deepPipeline)

@@ -75,7 +75,9 @@ type Counters struct {
 	AppliedWrites   uint64 `json:"applied_writes"`
 	RefusedWrites   uint64 `json:"refused_writes"`
 	UncertainWrites uint64 `json:"uncertain_writes"`
-	Redirects       uint64 `json:"redirects"`
+	// BulkWrites were proposed in the class that yields to payments.
+	BulkWrites uint64 `json:"bulk_writes"`
+	Redirects  uint64 `json:"redirects"`
 }
 
 // Group is the state that the sessions of one node share.

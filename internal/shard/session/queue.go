@@ -36,9 +36,9 @@ type Request struct {
 	sequence        uint64
 	arrivalTime     clock.Instant
 	user            string
-	// deadline is that of the session when a write arrived. hasRequestID includes the steps of a transaction.
-	deadline     clock.Instant
-	hasRequestID bool
+	// deadline is that of the session when a write arrived. isPayment includes the steps of a transaction.
+	deadline  clock.Instant
+	isPayment bool
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
 	data []byte
 	// Arguments excludes the command name.

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -187,7 +188,7 @@ func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int
 		return fmt.Errorf("%w: write has %d bytes, the maximum command size is %d", resp.ErrLimit, len(r.data), kv.MaxCommandSize)
 	}
 	r.copiesValue, r.returnsPrevious, r.deadline = write.CopiesValue(), write.ReturnsPrevious, s.deadline
-	if len(write.RequestID) > 0 {
+	if writepolicy.IsPayment(write) {
 		s.markPayment(r)
 	}
 	s.hasPipelinedWrites = s.hasPipelinedWrites || !s.IsEmpty()

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 // MaxTransactionCost bounds the stored values that one transaction reads or copies, in bytes, plus its Command.Cost.
@@ -23,9 +24,9 @@ type Transaction struct {
 	writtenSizes                  map[string]int
 	rereadSize, readArgumentCount int
 	// command describes the transaction as one request.
-	command      Command
-	version      resp.Version
-	hasRequestID bool
+	command    Command
+	version    resp.Version
+	hasPayment bool
 	// reply holds the replies to the first answeredCount steps, which have had the given cost without their bytes.
 	reply               []byte
 	answeredCount, cost int
@@ -57,7 +58,7 @@ func (t *Transaction) AddRead(command *Command, arguments [][]byte) {
 func (t *Transaction) AddWrite(command *Command, write *kv.Command) {
 	t.steps = append(t.steps, transactionStep{command: command})
 	t.logged.Steps = append(t.logged.Steps, kv.AppendCommand(nil, write))
-	t.hasRequestID = t.hasRequestID || len(write.RequestID) > 0
+	t.hasPayment = t.hasPayment || writepolicy.IsPayment(write)
 	const minTrackedSize = 64
 	for index, value := range write.Values {
 		if len(value) >= minTrackedSize && index < len(write.Keys) {
@@ -90,7 +91,7 @@ func (s *Session) QueueTransaction(t *Transaction, version resp.Version, keySlot
 	}
 	r := s.queue.tail
 	r.transaction, r.copiesValue, r.returnsPrevious, t.logged = t, true, true, kv.Transaction{}
-	if t.hasRequestID {
+	if t.hasPayment {
 		s.markPayment(r)
 	}
 	r.retainedSize = t.measureSize()

@@ -145,6 +145,9 @@ func (s *Session) proposeNextWrite() error {
 		}
 		return err
 	}
+	if write.Class == writepolicy.Bulk {
+		g.Counters.BulkWrites++
+	}
 	g.HasReplicaInput = true
 	r.state = stateProposed
 	s.proposedCount++

@@ -17,7 +17,7 @@ type Class uint8
 const (
 	// Ordinary writes neither yield to others nor make them yield.
 	Ordinary Class = iota
-	// Payment is a write with a request ID.
+	// Payment is a write with a request ID, other than that of an import.
 	Payment
 	// Bulk writes get the capacity that payments leave.
 	Bulk
@@ -40,10 +40,15 @@ type Write struct {
 	AddsNoData bool
 }
 
+// IsPayment reports whether command has the class Payment.
+func IsPayment(command *kv.Command) bool {
+	return len(command.RequestID) > 0 && command.Op != kv.OpImportKey
+}
+
 // NewWrite describes a command with keys, which it encodes in buffer.
 func NewWrite(buffer []byte, command *kv.Command) Write {
 	write := Write{Command: kv.AppendCommand(buffer[:0], command), Slot: slot.ComputeSlot(command.Keys[0])}
-	if len(command.RequestID) > 0 {
+	if IsPayment(command) {
 		write.Class = Payment
 	}
 	return write
