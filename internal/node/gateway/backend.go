@@ -53,6 +53,7 @@ type backend struct {
 	linkRelays map[string]string
 
 	admission     readAdmission
+	bulkReads     bulkReads
 	lastSessionID uint64
 	scheduled     fifo.Queue[*session]
 	awaitingTable map[*session]struct{}

@@ -99,6 +99,9 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 		isAccepted = q.acceptRead(r, source)
 	case r.class.IsWrite():
 		s.probe.recordWriteReply(s.backend.coarseTime - r.routeTime)
+		if r.isSequenceable {
+			s.backend.bulkReads.recordPayment(s.backend.coarseTime, s.backend.coarseTime-r.routeTime)
+		}
 	case source != s.backend.local && !r.requiresQuorum && s.backend.areLeasesSuspended():
 		isAccepted, r.requiresQuorum = false, true
 	case len(encoding) > minReadWeight && !r.isPostponed && r.fanOut == nil && !s.hasReplySpace():

@@ -58,6 +58,8 @@ type session struct {
 	progressTime time.Duration
 	// paymentEndTime is nodesession.PaymentMemory after the last write with a request ID.
 	paymentEndTime time.Duration
+	// awaitsBulkRead is true while bulkReads holds the session.
+	awaitsBulkRead bool
 	// changedSlots may have a request that can start.
 	changedSlots []int
 	refusals     refusalSet
@@ -200,10 +202,12 @@ func (s *session) admitRequests() {
 			r.fanOut = nil
 			s.refuseWritesBehind(r)
 			s.answerWithFailure(r, errNoSlotMap)
-		case s.mayAdmit(r) && (r.class.IsWrite() || s.backend.admission.admitRead(s)):
+		case s.mayAdmit(r) && (r.class.IsWrite() || s.backend.bulkReads.admitRead(r) && s.backend.admission.admitRead(s)):
 			r.weight = max(s.expectedReplySize, minReadWeight)
 			if r.class.IsWrite() {
 				r.weight = max(s.expectedReplySize, minWriteWeight, r.valueCount*valueWeight)
+			} else {
+				s.backend.bulkReads.recordStart(r)
 			}
 			s.countAdmitted(r, 1)
 			if r.fanOut != nil {

@@ -12,6 +12,8 @@ var ErrOverloaded = errors.New("the shard is overloaded, and could not execute t
 
 const (
 	minCongestionWindow = 4
+	// minBulkWindow replaces it after DeclareBulk, so that the writes that a pacer admits together share one entry.
+	minBulkWindow = 128
 	// The window grows by one for each growthPeriod replies, which is a quarter in each round trip.
 	growthPeriod = 4
 	// A write that waits for the window keeps three quarters of its timeout for the commit, and at most
@@ -56,7 +58,11 @@ func (c *Connection[P]) declareClass() {
 // reduceWindow takes a THROTTLED marker. It halves the window at most once in each round trip.
 func (c *Connection[P]) reduceWindow() {
 	if w := &c.congestion; c.answeredCount >= w.recoveryCount {
-		w.size, w.recoveryCount, w.grownCount = max(c.inFlight.GetLength()/2, minCongestionWindow), c.countSent(), c.countSent()
+		minSize := minCongestionWindow
+		if c.router.writeClass == bulkClass {
+			minSize = minBulkWindow
+		}
+		w.size, w.recoveryCount, w.grownCount = max(c.inFlight.GetLength()/2, minSize), c.countSent(), c.countSent()
 	}
 }
 

@@ -115,7 +115,7 @@ func (r *Replica) admitCommand(write *writepolicy.Write, waiter WriteWaiter) err
 		return err
 	}
 	if write.Class == writepolicy.Bulk {
-		queue.pacer.RecordBulkWrite(now, len(command)+copyWeight)
+		queue.pacer.RecordBulkWork(now, len(command)+copyWeight)
 	}
 	if write.Class == writepolicy.Payment {
 		queue.openPaymentCount++

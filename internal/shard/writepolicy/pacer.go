@@ -28,8 +28,8 @@ const (
 	// The period outlasts a stall of the payments, which must not release the bulk writes.
 	fullPaymentCount = 400
 	countPeriod      = 4 * time.Second
-	// A delay below minDelay is not worth a wake-up. maxDelay lets the largest writes proceed.
-	minDelay, maxDelay = 100 * time.Microsecond, 1500 * time.Millisecond
+	// A delay below minDelay is not worth a wake-up. maxDelay is the mean after the largest writes.
+	minDelay, maxDelay = 100 * time.Microsecond, 4 * time.Second
 	// A bulk load has ended after idleTimeout without a write.
 	idleTimeout = 10 * time.Second
 )
@@ -37,9 +37,9 @@ const (
 // Pacer limits the rate of a shard's Bulk writes while it commits payments. The zero value is ready for use.
 type Pacer struct {
 	rate float64
-	// admittedSize counts toward the present quantum. Once that is full, the next begins at resumeTime.
+	// admittedSize counts toward the present quantum. paymentShare scales the delay after a full one.
 	admittedSize int
-	resumeTime   clock.Instant
+	paymentShare float64
 	// isStarting is true until a payment is late. lastTime is that of the last bulk write.
 	isStarting bool
 	lastTime   clock.Instant
@@ -53,8 +53,8 @@ type Pacer struct {
 // IsOpen reports whether a bulk write may be admitted. Only AdvanceTime makes it true again.
 func (p *Pacer) IsOpen() bool { return p.admittedSize < quantumSize }
 
-// RecordBulkWrite charges an admitted write. One that exceeds the quantum delays the next in proportion.
-func (p *Pacer) RecordBulkWrite(now clock.Instant, size int) {
+// RecordBulkWork charges an admitted write, or other work by its cost in bytes of writes. One that exceeds the quantum delays the next in proportion.
+func (p *Pacer) RecordBulkWork(now clock.Instant, size int) {
 	if p.rate == 0 || now.Sub(p.lastTime) >= idleTimeout {
 		p.rate, p.isStarting, p.admittedSize = initialRate, true, 0
 	}
@@ -62,22 +62,30 @@ func (p *Pacer) RecordBulkWrite(now clock.Instant, size int) {
 	if p.admittedSize += size; p.IsOpen() {
 		return
 	}
-	seconds := float64(p.admittedSize) / p.rate
-	delay := time.Duration(min(seconds, maxDelay.Seconds()) * min(p.getPaymentCount(now)/fullPaymentCount, 1) * float64(time.Second))
-	if p.resumeTime = now.Add(delay); delay < minDelay {
+	p.paymentShare = min(p.getPaymentCount(now)/fullPaymentCount, 1)
+	if p.GetResumeTime().Sub(now) < minDelay {
 		p.admittedSize = 0
 	}
 }
 
+// GetResumeTime returns when the next quantum begins at the present rate, which the payments until then still change.
+func (p *Pacer) GetResumeTime() clock.Instant {
+	if p.IsOpen() {
+		return p.lastTime
+	}
+	// The jitter separates the shards of a disk, whose bulk load has begun at the same time.
+	jitter := 0.5 + float64(uint64(p.lastTime)*0x9e3779b97f4a7c15>>54)/1024
+	return p.lastTime.Add(time.Duration(min(float64(p.admittedSize)/p.rate, maxDelay.Seconds()) * p.paymentShare * jitter * float64(time.Second)))
+}
+
 // AdvanceTime begins the next quantum if it is due, and otherwise returns when it will be.
 func (p *Pacer) AdvanceTime(now clock.Instant) clock.Instant {
-	if p.IsOpen() {
-		return clock.Never
+	if resumeTime := p.GetResumeTime(); now < resumeTime && now >= p.lastTime { // A backward step of the clock ends the delay.
+		return resumeTime
 	}
-	if now < p.resumeTime && now >= p.lastTime { // A backward step of the clock ends the delay.
-		return p.resumeTime
+	if !p.IsOpen() {
+		p.admittedSize = 0
 	}
-	p.admittedSize = 0
 	return clock.Never
 }
 
