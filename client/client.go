@@ -57,6 +57,9 @@ type Options struct {
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
 	MaxPendingCount, MaxPendingSize int
+	// IsBulk makes the writes without a request ID yield to the payments of other clients, as those of a loader should.
+	// A write can then take seconds, or fail with ErrOverloaded.
+	IsBulk bool
 	// GetCredentials, if set, is called for each new connection, which then uses TLS and AUTH.
 	// With Credentials.IsPolled it is also called every second. See NewFileCredentials.
 	GetCredentials func() (Credentials, error)

@@ -44,6 +44,9 @@ func newShard(client *Client, description routing.Shard) *shard {
 	s.router = routing.NewRouter(s, description, routing.Options{
 		Reads: pipeline, Scans: pipeline, Writes: pipeline, RequestSlotMap: client.tracker.RequestSlotMap, Suspension: &client.clock.suspension,
 	})
+	if client.options.IsBulk {
+		s.router.DeclareBulk()
+	}
 	s.router.UseLinks(s)
 	s.router.UseWriteLinks(s)
 	return s

@@ -170,6 +170,6 @@ func dialCluster(ctx context.Context, cluster *topology.Cluster) (*client.Client
 	if options.AllowAnyIncarnation = cluster.Incarnation == 0; !options.AllowAnyIncarnation {
 		options.Incarnation = cluster.Incarnation.String()
 	}
-	options.Addresses = cluster.ListSeedAddresses(0)
+	options.Addresses, options.IsBulk = cluster.ListSeedAddresses(0), true
 	return client.Dial(ctx, options)
 }

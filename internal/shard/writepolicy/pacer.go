@@ -28,7 +28,7 @@ const (
 	// The period outlasts a stall of the payments, which must not release the bulk writes.
 	fullPaymentCount = 400
 	countPeriod      = 4 * time.Second
-	// A delay below minDelay is not worth a wake-up. maxDelay is the mean after the largest writes.
+	// A quantum grows until its delay reaches minDelay, which is worth a wake-up. maxDelay is the mean after the largest writes.
 	minDelay, maxDelay = 100 * time.Microsecond, 4 * time.Second
 	// A bulk load has ended after idleTimeout without a write.
 	idleTimeout = 10 * time.Second
@@ -40,6 +40,7 @@ type Pacer struct {
 	// admittedSize counts toward the present quantum. paymentShare scales the delay after a full one.
 	admittedSize int
 	paymentShare float64
+	isClosed     bool
 	// isStarting is true until a payment is late. lastTime is that of the last bulk write.
 	isStarting bool
 	lastTime   clock.Instant
@@ -51,7 +52,7 @@ type Pacer struct {
 }
 
 // IsOpen reports whether a bulk write may be admitted. Only AdvanceTime makes it true again.
-func (p *Pacer) IsOpen() bool { return p.admittedSize < quantumSize }
+func (p *Pacer) IsOpen() bool { return !p.isClosed }
 
 // RecordBulkWork charges an admitted write, or other work by its cost in bytes of writes. One that exceeds the quantum delays the next in proportion.
 func (p *Pacer) RecordBulkWork(now clock.Instant, size int) {
@@ -59,13 +60,14 @@ func (p *Pacer) RecordBulkWork(now clock.Instant, size int) {
 		p.rate, p.isStarting, p.admittedSize = initialRate, true, 0
 	}
 	p.lastTime = now
-	if p.admittedSize += size; p.IsOpen() {
-		return
-	}
+	p.admittedSize += size
 	p.paymentShare = min(p.getPaymentCount(now)/fullPaymentCount, 1)
-	if p.GetResumeTime().Sub(now) < minDelay {
-		p.admittedSize = 0
-	}
+	p.isClosed = p.admittedSize >= quantumSize && p.computeMeanDelay() >= minDelay.Seconds()
+}
+
+// computeMeanDelay returns seconds.
+func (p *Pacer) computeMeanDelay() float64 {
+	return min(float64(p.admittedSize)/p.rate, maxDelay.Seconds()) * p.paymentShare
 }
 
 // GetResumeTime returns when the next quantum begins at the present rate, which the payments until then still change.
@@ -75,7 +77,7 @@ func (p *Pacer) GetResumeTime() clock.Instant {
 	}
 	// The jitter separates the shards of a disk, whose bulk load has begun at the same time.
 	jitter := 0.5 + float64(uint64(p.lastTime)*0x9e3779b97f4a7c15>>54)/1024
-	return p.lastTime.Add(time.Duration(min(float64(p.admittedSize)/p.rate, maxDelay.Seconds()) * p.paymentShare * jitter * float64(time.Second)))
+	return p.lastTime.Add(time.Duration(p.computeMeanDelay() * jitter * float64(time.Second)))
 }
 
 // AdvanceTime begins the next quantum if it is due, and otherwise returns when it will be.
@@ -83,8 +85,8 @@ func (p *Pacer) AdvanceTime(now clock.Instant) clock.Instant {
 	if resumeTime := p.GetResumeTime(); now < resumeTime && now >= p.lastTime { // A backward step of the clock ends the delay.
 		return resumeTime
 	}
-	if !p.IsOpen() {
-		p.admittedSize = 0
+	if p.admittedSize >= quantumSize {
+		p.admittedSize, p.isClosed = 0, false
 	}
 	return clock.Never
 }
