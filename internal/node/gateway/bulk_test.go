@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +43,28 @@ func TestBulkTransfersAvoidTheMainRouter(t *testing.T) {
 		require.Equal(t, test.expectedBulkCount, shard.bulk.router.CountUnsent(test.class), name)
 		require.Equal(t, test.expectedPacedCount, shard.paced.router.CountUnsent(test.class), name)
 	}
+}
+
+func TestLargeReadsWaitWhilePaymentsAreLate(t *testing.T) {
+	simulated := newSimulation(t, 1)
+	b, shard := simulated.backend, simulated.backend.shards[0]
+	sendRead := func(s *session, lastReplySize int) {
+		s.recordReply(lastReplySize)
+		s.pushRequest(s.newRequest(0, resp.Version2))
+		s.RunQueue()
+	}
+	for range 1000 {
+		b.bulkReads.recordPayment(b.coarseTime, time.Millisecond)
+	}
+	sendRead(simulated.clients[0].session, windowSize)
+	sendRead(simulated.clients[1].session, windowSize)
+	sendRead(simulated.clients[2].session, 10)
+	for range 10 {
+		b.bulkReads.recordPayment(b.coarseTime, time.Second)
+	}
+	simulated.advanceTime(100 * time.Millisecond)
+	require.Equal(t, 1, shard.main.router.CountUnsent(routing.Read))
+	require.Equal(t, 1, shard.bulk.router.CountUnsent(routing.Read))
+	simulated.advanceTime(300 * time.Millisecond)
+	require.Equal(t, 2, shard.bulk.router.CountUnsent(routing.Read))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
 type (
@@ -60,7 +61,7 @@ func (s shardRoutes) selectRouter(r *request) *router {
 		return s.quorum.router
 	case r.queue.hasScripts:
 		return s.scripts.router
-	case r.queue.isPaced:
+	case r.queue.isPaced && (!defect.PacedWriteIsOvertaken || len(r.data) > bulkSize):
 		return s.paced.router
 	case r.queue.isBulk:
 		return s.bulk.router

@@ -342,7 +342,9 @@ var Switches = map[string]*bool{
 }
 
 // processSwitches are those that only tests with processes can detect.
-var processSwitches = map[string]*bool{"gateway-never-detours": &GatewayNeverDetours, "timeout-keeps-write": &TimeoutKeepsWrite}
+var processSwitches = map[string]*bool{
+	"gateway-never-detours": &GatewayNeverDetours, "timeout-keeps-write": &TimeoutKeepsWrite, "paced-write-is-overtaken": &PacedWriteIsOvertaken,
+}
 
 // addSwitches is for the initializer of a variable, which runs before init.
 func addSwitches(added map[string]*bool) bool {

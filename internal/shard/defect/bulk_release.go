@@ -1,0 +1,6 @@
+//go:build !defects
+
+package defect
+
+// PacedWriteIsOvertaken is explained in bulk_planted.go.
+const PacedWriteIsOvertaken = false
