@@ -2,11 +2,13 @@ package detour
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -16,6 +18,9 @@ import (
 
 // maxTargetsAge is the time for which a Relay uses one result of LoadCluster.
 const maxTargetsAge = time.Second
+
+// refusedCode begins the reply to CLIENT TUNNEL if the target's host has answered, but nothing listens there.
+const refusedCode = "REFUSED "
 
 // Relay serves the tunnels of other gateways. It is safe for concurrent use.
 type Relay struct {
@@ -43,7 +48,11 @@ func (r *Relay) ServeTunnel(ctx context.Context, fd int, earlierReplies []byte, 
 	target, err := r.dialTarget(ctx, address, r.tunnelCount.Add(1))
 	// After a failed write, the client's stream has ended.
 	if err != nil {
-		_, _ = client.Write(resp.AppendError(earlierReplies, "ERR "+err.Error()))
+		code := "ERR "
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			code = refusedCode
+		}
+		_, _ = client.Write(resp.AppendError(earlierReplies, code+err.Error()))
 		return
 	}
 	_, _ = client.Write(resp.AppendSimpleString(earlierReplies, "OK"))

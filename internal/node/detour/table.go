@@ -5,13 +5,11 @@ package detour
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -112,7 +110,7 @@ func (t *Table) runCheck(key check, nodes []string) {
 		if err == nil {
 			socket.Close()
 		}
-		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+		if hasReachedHost(err) {
 			isReachable.Store(true)
 			cancel()
 		}
@@ -163,7 +161,7 @@ func (t *Table) findHostSearch(address string) *hostSearch {
 	return t.hosts[host]
 }
 
-// findRelay returns a gateway that has opened a tunnel to address, or "".
+// findRelay returns a gateway that has reached the host of address, or "".
 func (t *Table) findRelay(ctx context.Context, address string, nodes []string) string {
 	search := t.findHostSearch(address)
 	search.mutex.Lock()
@@ -175,8 +173,11 @@ func (t *Table) findRelay(ctx context.Context, address string, nodes []string) s
 	defer cancel()
 	found, nodeDelay := make(chan string, len(nodes)+1), time.Duration(0)
 	tryRelay := func(relay string) {
-		if tunnel, err := t.openTunnel(searchContext, relay, address); err == nil {
+		tunnel, err := t.openTunnel(searchContext, relay, address)
+		if err == nil {
 			tunnel.Close()
+		}
+		if hasReachedHost(err) {
 			found <- relay
 		}
 	}

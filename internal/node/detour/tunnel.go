@@ -1,12 +1,14 @@
 package detour
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -41,7 +43,9 @@ func (t *Table) openTunnel(ctx context.Context, relay, address string) (net.Conn
 	connection := t.newConnection(relay)
 	defer connection.Close()
 	reply, err := connection.Execute(ctx, "CLIENT", "TUNNEL", address)
-	if err == nil && (reply.Kind != resp.KindSimpleString || !connection.IsOpen()) {
+	if err == nil && bytes.HasPrefix(reply.Bytes, []byte(refusedCode)) {
+		err = syscall.ECONNREFUSED
+	} else if err == nil && (reply.Kind != resp.KindSimpleString || !connection.IsOpen()) {
 		err = fmt.Errorf("the reply is %.200q", reply.Bytes)
 	}
 	if err != nil {
@@ -50,10 +54,13 @@ func (t *Table) openTunnel(ctx context.Context, relay, address string) (net.Conn
 	return connection.DetachSocket(), nil
 }
 
+// hasReachedHost takes the error of a dial. One dead node must not make the others of its machine count as unreachable.
+func hasReachedHost(err error) bool { return err == nil || errors.Is(err, syscall.ECONNREFUSED) }
+
 // dialThrough forgets a relay that fails.
 func (t *Table) dialThrough(ctx context.Context, relay, address string) (net.Conn, error) {
 	tunnel, err := t.openTunnel(ctx, relay, address)
-	if err != nil && ctx.Err() == nil && t.GetRelay(address) == relay {
+	if !hasReachedHost(err) && ctx.Err() == nil && t.GetRelay(address) == relay {
 		t.setRelay(address, "")
 	}
 	return tunnel, err
