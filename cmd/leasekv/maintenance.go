@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,8 +141,8 @@ func newRestartCommand() *cobra.Command {
 		Use:   "restart (MACHINE... | --all)",
 		Short: "Restart nodes without an outage, one machine at a time",
 		Long: `Stop each node as SIGTERM does, once its shard has a quorum without it, and wait until its
-supervisor has started it again and it has caught up. The new process reads the installed binary
-and the cluster file anew.
+supervisor has started it again and it has caught up. The new process runs the installed binary.
+To change a setting, use leasekv setting set.
 
 Once the first machine can stop, the restart is a plan, which continues without this command.
 Repeating a cancelled restart within 24 hours skips the nodes that it has restarted, unless their
@@ -154,10 +155,8 @@ binary or cluster file has changed since.`,
 				if cluster := operator.GetCluster(); isAll {
 					names = slices.DeleteFunc(cluster.GetMachineNames(), func(name string) bool { return len(cluster.GetMachineNodes(name)) == 0 })
 				}
-				if client, err := f.loadClient(); err == nil { // The operator reports any other cause.
-					if err := client.CheckUsersAreStored(ctx); err != nil {
-						return fmt.Errorf("%w; nothing was restarted", err)
-					}
+				if err := f.checkRestartEffects(ctx); err != nil {
+					return fmt.Errorf("%w; nothing was restarted", err)
 				}
 				return operator.PlanRestart(ctx, names)
 			})
@@ -166,4 +165,17 @@ binary or cluster file has changed since.`,
 	f.registerOperatorFlags(command)
 	command.Flags().BoolVar(&isAll, "all", false, "every machine")
 	return command
+}
+
+// checkRestartEffects returns an error if the new processes would ignore an edit of the cluster file, or drop users of the present ones.
+func (f *operatorFlags) checkRestartEffects(ctx context.Context) error {
+	file, err := f.loadClusterFile()
+	if err != nil {
+		return err
+	}
+	client, err := f.loadClient()
+	if err != nil {
+		return err
+	}
+	return cmp.Or(client.GetDocument().CheckFileSettings(file), client.CheckUsersAreStored(ctx))
 }

@@ -24,9 +24,9 @@ func newSettingCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "setting",
 		Short: "Show and change the settings of a running cluster",
-		Long: `Show and change the keys of the cluster file for all machines. A key that "set" has changed no
-longer depends on their files. If it needs new processes, the machines restart their nodes one
-after another. profile=NAME stands for the timing and the read mode of that profile.`,
+		Long: `Show and change the settings that init or adopt has taken from the cluster file. If one needs new
+processes, the machines restart their nodes one after another.
+profile=NAME stands for the timing and the read mode of that profile.`,
 		Example: "  leasekv setting set --seeds db1:8280 memory_limit_mib=4096 request_id_retention=24h\n  leasekv setting set --seeds db1:8280 profile=fast",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -68,7 +68,7 @@ func printSettings(ctx context.Context, command *cobra.Command, store *adminclie
 	for _, name := range store.GetClient().GetCluster().GetMachineNames() {
 		correctGatewayPort(ctx, store.GetClient(), name, responses)
 	}
-	table, shared := newTable(command.OutOrStdout(), "KEY\tVALUE\tSOURCE"), document.ListSettings(true)
+	table, shared, binding := newTable(command.OutOrStdout(), "KEY\tVALUE\tSOURCE"), document.ListSettings(true), document.ListBindingSettings()
 	for _, key := range slices.Sorted(maps.Keys(store.GetClient().GetCluster().ListSettings())) {
 		machines := map[string][]string{}
 		for _, node := range nodes {
@@ -77,14 +77,23 @@ func printSettings(ctx context.Context, command *cobra.Command, store *adminclie
 			}
 		}
 		for _, value := range slices.Sorted(maps.Keys(machines)) {
-			source := "cluster file"
-			if sharedValue, isShared := shared[key]; isShared && sharedValue == value {
-				source = "setting set"
-			} else if isShared {
+			var source string
+			_, isShared := shared[key]
+			switch expected, isBinding := binding[key]; {
+			case !isBinding:
+				source = "cluster file"
+			case value != expected:
 				source = "outdated"
+			case isShared:
+				source = "setting set"
+			default:
+				source = "init or adopt"
 			}
 			if len(machines) > 1 {
 				source += " on " + strings.Join(machines[value], ", ")
+			}
+			if key == "feed_size_mib" && value == "" {
+				value = fmt.Sprint(float64(store.GetClient().GetCluster().ComputeFeedCapacity()) / (1 << 20))
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\n", key, cmp.Or(value, "-"), source)
 		}

@@ -52,7 +52,7 @@ func (n *node) openDocumentHolder() error {
 func (n *node) isGroupNode() bool { return configuration.IsGroupNode(n.self.ID) }
 
 func newHeldDocument(document *configuration.Document, encoded []byte) *heldDocument {
-	return &heldDocument{encoded, document.Incarnation, document.Revision, document.ListSettings(true), document.Users, raft.ComputeHistoryID([]byte(document.Users))}
+	return &heldDocument{encoded, document.Incarnation, document.Revision, document.ListBindingSettings(), document.Users, raft.ComputeHistoryID([]byte(document.Users))}
 }
 
 // holdDocument changes the users before it publishes the document, so that a confirmation of the document never applies to earlier users.

@@ -170,3 +170,28 @@ func TestSettingsPlanDefersAMachineThatDoesNotFetchTheDocument(t *testing.T) {
 	resumeSupervisor()
 	c.waitForOutput(`1 +done`, "plan", "list")
 }
+
+func TestEditOfTheClusterFileChangesNoSetting(t *testing.T) {
+	c := startCluster(t)
+	require.Regexp(t, `feed_size_mib +32 +init or adopt\n`, c.requireSuccess("setting", "list"))
+	c.editClusterFiles(`request_id_retention = .*`, `request_id_retention = "5m"`)
+	require.Contains(t, c.requireFailure("restart", "--all"), "leasekv setting set request_id_retention=5m0s")
+	c.killMachines(firstMachines...)
+	c.removePath("", "m3")
+	c.startMachines("m3")
+	c.startMachines("m1", "m2")
+	testcluster.WaitForOutput(t, c.supervisors["m1"], "ignoring an edited setting")
+	for _, node := range c.getClient().GetCluster().Nodes {
+		c.waitForReply("1h0m0s", node.GetClientAddress(), "", "CONFIG", "GET", "request_id_retention")
+	}
+}
+
+// The document of release 0.5.0 has the value of init, although the machines run with that of their edited files.
+func TestUpgradeAdoptsTheSettingsInEffect(t *testing.T) {
+	c, runReleased := startReleasedCluster(t)
+	c.editClusterFiles(`request_id_retention = .*`, `request_id_retention = "24h"`)
+	runReleased("restart", "--all")
+	c.stopMachines(firstMachines...)
+	c.startMachines(firstMachines...)
+	c.waitForOutput(`request_id_retention +24h0m0s +init or adopt\n`, "setting", "list")
+}

@@ -94,9 +94,7 @@ func TestGatewayServesThroughRestartsAndAReload(t *testing.T) {
 	testcluster.RequireSuccess(t, "restart", "--config", clusterFile, "m2")
 	require.Equal(t, processID, waitForGateway(t, cluster, "m2", 0), "a replacement without a cause would close TLS connections")
 
-	cluster.Timing.ElectionTimeout += time.Second
-	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
-	testcluster.RequireSuccess(t, "restart", "--config", clusterFile, "m2")
+	testcluster.RequireSuccess(t, "setting", "set", "--config", clusterFile, fmt.Sprint("timing.election_timeout=", cluster.Timing.ElectionTimeout+time.Second))
 	processID = waitForGateway(t, cluster, "m2", processID)
 
 	require.NoError(t, syscall.Kill(machines["m2"].GetProcessID(), syscall.SIGUSR2))
@@ -108,16 +106,10 @@ func TestGatewayServesThroughRestartsAndAReload(t *testing.T) {
 	require.ErrorIs(t, syscall.Kill(lastID, 0), syscall.ESRCH)
 }
 
-func TestRestartTurnsGatewaysOffAndOn(t *testing.T) {
+func TestSettingTurnsGatewaysOffAndOn(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	without := *cluster.Topology
-	without.GatewayPort = 0
-	for _, step := range []struct {
-		file     *topology.Cluster
-		expected int
-	}{{&without, http.StatusServiceUnavailable}, {cluster.Topology, http.StatusOK}} {
-		require.NoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), step.file.Format(), 0o600))
-		testcluster.RequireSuccess(t, "restart", "--data-dir", string(cluster.Directory), "m2")
+	for _, step := range []struct{ port, expected int }{{0, http.StatusServiceUnavailable}, {cluster.Topology.GatewayPort, http.StatusOK}} {
+		testcluster.RequireSuccess(t, "setting", "set", "--data-dir", string(cluster.Directory), fmt.Sprint("gateway_port=", step.port))
 		waitForGatewayCheck(t, cluster.Topology, "m2", step.expected)
 	}
 	startIncrements(t, cluster.Topology, "m2")()
@@ -173,9 +165,7 @@ func TestTLSConnectionOutlastsEveryReplacementOfItsGateway(t *testing.T) {
 	}
 	requireConnection("CLIENT", "SETNAME", "first")
 
-	cluster.Timing.ElectionTimeout += time.Second
-	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
-	testcluster.RequireSuccess(t, "restart", "--config", clusterFile, "m2")
+	testcluster.RequireSuccess(t, "setting", "set", "--config", clusterFile, fmt.Sprint("timing.election_timeout=", cluster.Timing.ElectionTimeout+time.Second))
 	processIDs = append(processIDs, waitForNewProcess(t, cluster, "m2", processIDs[0]))
 	time.Sleep(12 * adminapi.GatewayHeartbeatInterval) // The supervisor kills a process that is silent for 10.
 	requireConnection("CLIENT", "GETNAME")
@@ -193,6 +183,7 @@ func TestTLSConnectionOutlastsEveryReplacementOfItsGateway(t *testing.T) {
 
 func TestReloadStopsAGatewayThatNoneReplaces(t *testing.T) {
 	t.Parallel()
+	testcluster.DisableAdoption(t) // Otherwise the file has no effect.
 	clusterFile, machines := startMachines(t, 1, false)
 	cluster := loadCluster(t, clusterFile)
 	for _, port := range []int{testcluster.ReservePorts(t, 3), 0} {

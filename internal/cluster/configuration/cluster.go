@@ -54,7 +54,7 @@ func (d *Document) ApplyToCluster(base *topology.Cluster) (*topology.Cluster, er
 	}
 	cluster = cluster.ReplaceLayouts(layouts).WithMachines(d.Machines)
 	d.copySlots(cluster)
-	if shared := d.ListSettings(true); len(shared) > 0 {
+	if shared := d.ListBindingSettings(); len(shared) > 0 {
 		return cluster.WithSettings(shared)
 	}
 	return cluster, nil
@@ -97,5 +97,5 @@ func (d *Document) ConcernsNodes(previous *Document) bool {
 		return hasEqualSlots && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
 	})
 	return !hasEqualShards || d.GetGroupID() != previous.GetGroupID() || d.Group.Revision != previous.Group.Revision || previous.Revision.Index == 0 && d.Revision.Index > 0 ||
-		previous.LastMoveID == 0 && d.LastMoveID > 0 || d.Users != previous.Users || !slices.Equal(d.Settings, previous.Settings) || !slices.Equal(d.Machines, previous.Machines)
+		previous.LastMoveID == 0 && d.LastMoveID > 0 || d.Users != previous.Users || !slices.Equal(d.Settings, previous.Settings) || d.AreSettingsAdopted != previous.AreSettingsAdopted || !slices.Equal(d.Machines, previous.Machines)
 }

@@ -52,6 +52,9 @@ type Document struct {
 	// Group is the layout of the configuration group, whose own nodes call it shard 0.
 	Group    topology.Layout
 	Settings []Setting
+	// AreSettingsAdopted is true once no machine takes a changeable setting from its cluster file. It is false in a document
+	// of release 0.5.0, whose other values may be outdated, and while the machines' files differ.
+	AreSettingsAdopted bool
 	// Users is the content of a users file, or empty.
 	Users string
 	// Plans is ordered by ID. It holds the running plans, and the last that have ended.

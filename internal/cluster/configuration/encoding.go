@@ -149,6 +149,7 @@ var documentFields = wire.TaggedFields[Document]{
 	}),
 	wire.NewRepeatedField(25, func(d *Document) *[]topology.Node { return &d.RemovedNodes }, nodeFields),
 	wire.NewRepeatedField(26, func(d *Document) *[]string { return &d.SpareMachines }, textFields),
+	wire.NewBoolField(40, func(d *Document) *bool { return &d.AreSettingsAdopted }),
 }
 
 // Clone returns a deep copy.

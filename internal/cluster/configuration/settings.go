@@ -14,8 +14,7 @@ import (
 // Setting is one key of the cluster file.
 type Setting struct {
 	Key, Value string
-	// IsShared is true once a command has set the key. Until then each machine takes it from its own
-	// cluster file, and Value is the one that was in effect at the adoption or the last ChangeRunningSettings.
+	// IsShared is true once a command has set the key. Only those settings are restored from a backup.
 	IsShared bool
 }
 
@@ -28,6 +27,51 @@ func (d *Document) ListSettings(isSharedOnly bool) topology.Settings {
 		}
 	}
 	return settings
+}
+
+// ListBindingSettings returns those that replace the values of the machines' cluster files.
+func (d *Document) ListBindingSettings() topology.Settings {
+	settings := d.ListSettings(!d.AreSettingsAdopted)
+	maps.DeleteFunc(settings, func(key, _ string) bool { return !topology.IsChangeableSetting(key) })
+	return settings
+}
+
+// AdoptSettings makes the settings of running, which holds those of every node, binding. It changes nothing if they differ.
+func (d *Document) AdoptSettings(running []topology.Settings) {
+	if d.AreSettingsAdopted || len(running) == 0 {
+		return
+	}
+	settings := slices.Clone(d.Settings)
+	for index, setting := range settings {
+		if setting.IsShared || !topology.IsChangeableSetting(setting.Key) {
+			continue
+		}
+		value, found := running[0][setting.Key]
+		if !found || slices.ContainsFunc(running, func(other topology.Settings) bool { return other[setting.Key] != value }) {
+			return
+		}
+		settings[index].Value = value
+	}
+	adopted := *d
+	adopted.Settings, adopted.AreSettingsAdopted = settings, true
+	if _, err := adopted.BuildCluster(); err == nil { // The nodes may not have restarted with the shared settings yet.
+		*d = adopted
+	}
+}
+
+// CheckFileSettings returns an error if file has an edit that no machine would apply. The file need not follow the commands. d may be nil.
+func (d *Document) CheckFileSettings(file *topology.Cluster) error {
+	if d == nil || !d.AreSettingsAdopted {
+		return nil
+	}
+	actual := file.ListSettings()
+	for _, setting := range d.Settings {
+		if value := actual[setting.Key]; value != setting.Value && !setting.IsShared && topology.IsChangeableSetting(setting.Key) {
+			return fmt.Errorf("the cluster file has %[1]s = %[2]q, but only the stored value %[3]q applies: run leasekv setting set %[1]s=%[2]s, or correct the file",
+				setting.Key, value, setting.Value)
+		}
+	}
+	return nil
 }
 
 // SetSettings validates and shares changed. The keys of [timing] are valid only together, so one of them shares all.
@@ -58,8 +102,8 @@ func (d *Document) SetSettings(changed topology.Settings) error {
 	return nil
 }
 
-// ChangeRunningSettings is SetSettings for machines that run with the settings in running, by name. It completes and validates
-// changed with the values of each machine's own file, and fails unless all machines would share the same result.
+// ChangeRunningSettings is SetSettings for machines that run with the settings in running, by name. Unless AreSettingsAdopted,
+// it completes and validates changed with the values of each machine's own file, and fails unless all machines would share the same result.
 func (d *Document) ChangeRunningSettings(changed topology.Settings, running map[string]topology.Settings) error {
 	if len(running) == 0 {
 		return errors.New("no node has reported the settings in effect")
@@ -70,7 +114,7 @@ func (d *Document) ChangeRunningSettings(changed topology.Settings, running map[
 		next := *d
 		next.Settings = slices.Clone(d.Settings)
 		for index, setting := range next.Settings {
-			if value, found := running[name][setting.Key]; found && !setting.IsShared && topology.IsChangeableSetting(setting.Key) {
+			if value, found := running[name][setting.Key]; found && !d.AreSettingsAdopted && !setting.IsShared && topology.IsChangeableSetting(setting.Key) {
 				next.Settings[index].Value = value
 			}
 		}

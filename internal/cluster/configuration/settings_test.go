@@ -2,6 +2,7 @@ package configuration
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,26 @@ func TestChangeOfSettingsStartsFromThoseInEffect(t *testing.T) {
 	running["m2"] = edited.ListSettings()
 	require.NoError(t, document.ChangeRunningSettings(changed, running))
 	require.Subset(t, document.ListSettings(true), topology.Settings{"timing.max_clock_drift": "0.02", "timing.heartbeat_interval": "200ms", "memory_limit_mib": "64"})
+}
+
+func TestAdoptionTakesTheRunningSettingsOnlyIfAllNodesAgree(t *testing.T) {
+	document, cluster := generateDocument(t, topology.Plan{})
+	edited, err := cluster.WithSettings(topology.Settings{"request_id_retention": "24h"})
+	require.NoError(t, err)
+	getRetention := func(file *topology.Cluster) time.Duration {
+		applied, err := document.Clone().ApplyToCluster(file)
+		require.NoError(t, err)
+		return applied.RequestIDRetention
+	}
+	document.AdoptSettings([]topology.Settings{edited.ListSettings(), cluster.ListSettings()})
+	require.Equal(t, []time.Duration{time.Hour, 24 * time.Hour}, []time.Duration{getRetention(cluster), getRetention(edited)})
+	require.NoError(t, document.CheckFileSettings(edited))
+
+	document.AdoptSettings([]topology.Settings{edited.ListSettings(), edited.ListSettings()})
+	require.Equal(t, 24*time.Hour, getRetention(cluster))
+	require.Empty(t, document.ListSettings(true))
+	require.NoError(t, document.CheckFileSettings(edited))
+	require.ErrorContains(t, document.CheckFileSettings(cluster), "setting set request_id_retention=1h0m0s")
 }
 
 func TestCancelledSettingsPlanNeverResumes(t *testing.T) {

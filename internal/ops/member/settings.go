@@ -77,7 +77,7 @@ type settingsSurvey struct {
 }
 
 func surveySettings(ctx context.Context, client *adminclient.Client, machines []string) (s settingsSurvey) {
-	shared := client.GetDocument().ListSettings(true)
+	shared := client.GetDocument().ListBindingSettings()
 	nodes := slices.DeleteFunc(slices.Clone(client.GetCluster().Nodes), func(node topology.Node) bool { return !slices.Contains(machines, node.Machine) })
 	responses, _ := client.CollectDetails(ctx, nodes) // The other nodes count as silent.
 	for _, name := range machines {
@@ -96,7 +96,7 @@ func surveySettings(ctx context.Context, client *adminclient.Client, machines []
 			s.pending = append(s.pending, name)
 		case isOutdated:
 			s.outdated = append(s.outdated, name)
-		case shared["gateway_port"] != "" && len(client.GetCluster().GetMachineNodes(name)) > 0:
+		case client.GetDocument().ListSettings(true)["gateway_port"] != "" && len(client.GetCluster().GetMachineNodes(name)) > 0:
 			s.surveyGateway(ctx, client, name)
 		}
 	}

@@ -95,6 +95,9 @@ func (s survey) buildFirstDocument(ctx context.Context, options AdoptionOptions)
 		users = string(own.Format())
 	}
 	document, err := configuration.NewDocument(cluster, users)
+	if err == nil {
+		document.AdoptSettings(s.listSettings())
+	}
 	if err == nil && options.Layouts == nil {
 		err = recordSlotTables(ctx, s.client.WithCluster(cluster), document)
 	}

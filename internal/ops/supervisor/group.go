@@ -101,6 +101,10 @@ func (s *nodeSet) updateReconciler(ctx context.Context, machineName string) erro
 		(&reconciler.Reconciler{Store: store, Executors: executors, Logger: s.Logger}).RunPlans(ctx)
 		return nil
 	})
+	s.group.Go(func() error {
+		reconciler.AdoptSettings(ctx, store)
+		return nil
+	})
 	return nil
 }
 

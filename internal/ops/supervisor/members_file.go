@@ -17,6 +17,9 @@ func (o Options) loadStoredCluster(base *topology.Cluster) (cluster *topology.Cl
 		o.Logger.Warn("rebuilding a damaged members file", "cause", err)
 		return base, nil, true, nil
 	}
+	if err := document.CheckFileSettings(base); err != nil {
+		o.Logger.Warn("ignoring an edited setting", "cause", err)
+	}
 	return cluster, document, false, err
 }
 
