@@ -177,5 +177,5 @@ func (f *operatorFlags) checkRestartEffects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(client.GetDocument().CheckFileSettings(file), client.CheckUsersAreStored(ctx))
+	return cmp.Or(client.GetDocument().CheckFileSettings(file), client.CheckUpgrade(ctx))
 }

@@ -89,20 +89,6 @@ func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
 	require.FileExists(t, marker)
 }
 
-// journal/bugs/second-sigusr2-ends-supervisor.md.
-func TestKnownIssueSIGUSR2EndsTheProgramThatRelease040Executes(t *testing.T) {
-	binary := os.Getenv("LEASEKV_FOURTH_RELEASE_BINARY")
-	if binary == "" {
-		t.Skip("set LEASEKV_FOURTH_RELEASE_BINARY to the binary of 0.4.0")
-	}
-	machine, executable := startInstalledMachine(t, binary)
-	script := filepath.Join(t.TempDir(), "script")
-	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\nkill -USR2 $$\n"), 0o600))
-	installExecutable(t, script, executable)
-	require.NoError(t, syscall.Kill(machine.GetProcessID(), syscall.SIGUSR2))
-	require.ErrorContains(t, machine.WaitForExit(testcluster.NewContext(t)), "signal: "+syscall.SIGUSR2.String())
-}
-
 func TestStopSignalEndsASupervisorWhoseReloadWaitsInExecve(t *testing.T) {
 	// Children inherit an ignored SIGHUP or SIGINT, but not a handled one.
 	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP, syscall.SIGINT)

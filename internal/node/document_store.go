@@ -81,7 +81,9 @@ func (h *documentHolder) StoreDocument(ctx context.Context, request adminapi.Doc
 	if err := h.checkSuccessor(previous, next); err != nil {
 		return err
 	}
-	if next.RestoreDroppedFields(previous) {
+	if hasChanged, err := next.RestoreDroppedFields(previous); err != nil {
+		return err
+	} else if hasChanged {
 		request.Document = configuration.EncodeDocument(next)
 	}
 	command := kv.Command{Op: kv.OpSet, Keys: [][]byte{documentKey}, Values: [][]byte{request.Document}, Condition: kv.ConditionIfAbsent}

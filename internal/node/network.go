@@ -89,6 +89,9 @@ func (n *network) Send(message *raft.Message) {
 }
 
 func (n *network) handleConnected(id raft.NodeID) {
+	if err := n.checkPeerRelease(id); err != nil {
+		n.node.handleFatalError(err)
+	}
 	n.batchReporter.sendReport(id)
 	n.gossip.HandleConnected(id)
 	n.node.slotTracker.gossip.HandleConnected(id)

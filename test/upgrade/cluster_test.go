@@ -79,10 +79,12 @@ type shardStatus struct {
 
 // cluster is one leasekv machine process for each of machineNames, each with its own installed binary.
 type cluster struct {
-	t           *testing.T
-	directory   string
-	basePort    int
-	supervisors map[string]*supervisor.Process
+	t         *testing.T
+	directory string
+	basePort  int
+	// statusBinary is the last installed one, because a command refuses the nodes of much older releases.
+	statusBinary binaryPath
+	supervisors  map[string]*supervisor.Process
 }
 
 // startCluster starts uninitialized machines that run binary, with the cluster file that it generates.
@@ -123,6 +125,7 @@ func (c *cluster) getPath(name string) string { return filepath.Join(c.directory
 
 // installBinary replaces the machine's binary atomically, as a package manager does.
 func (c *cluster) installBinary(machine string, binary binaryPath) {
+	c.statusBinary = binary
 	content, err := os.ReadFile(string(binary))
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(c.getPath("staged-binary"), content, 0o700))
@@ -178,7 +181,7 @@ func (c *cluster) transferLeaders(binary binaryPath, machine string) {
 func (c *cluster) waitForMembers(check func(shard int, member memberStatus) error) {
 	c.t.Helper()
 	testcluster.WaitUntil(c.t, func() error {
-		output, err := c.runCommand(binaryPath(testcluster.GetBinary(c.t)), "status", "--json")
+		output, err := c.runCommand(c.statusBinary, "status", "--json")
 		if err != nil {
 			return err
 		}

@@ -29,8 +29,7 @@ type MachineStatus struct {
 	// HasGroupLeader is nil without a configuration group.
 	HasGroupLeader *bool `json:"has_group_leader,omitempty"`
 	// UsersRevision is the lowest revision of users that the stored document has, or that a removed node which still runs has had.
-	// It is nil in release 0.4.0.
-	UsersRevision *uint64 `json:"users_revision,omitempty"`
+	UsersRevision uint64 `json:"users_revision"`
 	// Failures holds the last failure of each process that has had one.
 	Failures []ProcessFailure `json:"failures,omitempty"`
 }

@@ -18,20 +18,17 @@ type NodeStatus struct {
 	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
 	Metrics          NodeMetrics     `json:"metrics"`
-	// Conditions is zero from a node of 0.3.0.
-	Conditions Conditions `json:"conditions,omitzero"`
+	Conditions       Conditions      `json:"conditions,omitzero"`
 	// InstanceID is random for each process, whereas a ProcessID repeats in containers. It is empty
 	// from a release that does not serve QuorumPath.
 	InstanceID string `json:"instance_id,omitempty"`
 	// IsStopping is true from SIGTERM until the exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
-	// LeaderAge is the time since this leader has succeeded another. It is 0 if there was none, and from older releases.
+	// LeaderAge is the time since this leader has succeeded another. It is 0 if there was none.
 	LeaderAge time.Duration `json:"leader_tenure_ns,omitempty"`
 	// IsDiskStalled is true while a log write or a test of the idle disk is overdue.
-	IsDiskStalled bool `json:"is_disk_stalled,omitempty"`
-	// Identity is nil from release 0.3.0.
-	Identity *IdentityStatus `json:"identity,omitempty"`
-	// Configuration is zero from release 0.3.0.
+	IsDiskStalled bool                `json:"is_disk_stalled,omitempty"`
+	Identity      *IdentityStatus     `json:"identity,omitempty"`
 	Configuration ConfigurationStatus `json:"configuration,omitzero"`
 	// Security is nil unless the cluster is secured.
 	Security *security.Status `json:"security,omitempty"`

@@ -4,10 +4,18 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // sourceVersion is the number of the release that this source belongs to.
 const sourceVersion = "v0.6.0"
+
+// OldestFeatureVersion is that of release 0.5.0, the oldest that may run beside this one.
+const OldestFeatureVersion = raft.FeatureVersionCorrections
+
+// UpgradeAdvice ends each refusal of an older program.
+const UpgradeAdvice = "upgrade every machine to 0.5.0 first, or stop all machines and start them with this release"
 
 // releaseVersion is set by packaging/build.sh through the linker's -X flag.
 var releaseVersion string

@@ -200,17 +200,18 @@ func (d *Document) Contradicts(other *Document) bool {
 	return other.Revision.Epoch == d.Revision.Epoch && other.Revision.Index > d.Revision.Index
 }
 
-// RestoreDroppedFields copies from previous what a writer of release 0.4.0 omits, and no other writer removes. It reports whether d has changed.
-func (d *Document) RestoreDroppedFields(previous *Document) (hasChanged bool) {
-	if len(d.FeedEnds) == 0 && len(previous.FeedEnds) > 0 {
-		d.FeedEnds, hasChanged = previous.FeedEnds, true
+// RestoreDroppedFields copies from previous what a writer of release 0.5.0 omits, and reports whether d has changed.
+// Only what an earlier writer omits distinguishes it from those, and causes an error.
+func (d *Document) RestoreDroppedFields(previous *Document) (hasChanged bool, err error) {
+	if len(d.FeedEnds) == 0 && len(previous.FeedEnds) > 0 || slices.ContainsFunc(previous.Plans, func(earlier Plan) bool {
+		plan := d.FindPlan(earlier.ID)
+		return plan != nil && (plan.EmptiedMachine != earlier.EmptiedMachine || plan.RefusesZoneRisk != earlier.RefusesZoneRisk)
+	}) {
+		return false, errors.New("the change is from release 0.4.0: upgrade the command, and reload each supervisor with SIGUSR2")
 	}
-	for _, earlier := range previous.Plans {
-		if plan := d.FindPlan(earlier.ID); plan != nil && (plan.EmptiedMachine != earlier.EmptiedMachine || plan.RefusesZoneRisk != earlier.RefusesZoneRisk) {
-			plan.EmptiedMachine, plan.RefusesZoneRisk, hasChanged = earlier.EmptiedMachine, earlier.RefusesZoneRisk, true
-		}
-	}
-	return hasChanged
+	hasChanged = previous.AreSettingsAdopted && !d.AreSettingsAdopted
+	d.AreSettingsAdopted = d.AreSettingsAdopted || hasChanged
+	return hasChanged, nil
 }
 
 // Validate returns an error unless the other methods can use d, and each slot has one owner.

@@ -305,7 +305,7 @@ func CheckGroupEpoch(knownEpoch uint64, next topology.Layout) error {
 	case next.GroupEpoch >= knownEpoch || defect.GroupEpochUnchecked:
 		return nil
 	case next.GroupEpoch == 0:
-		return errors.New("the cluster has a configuration group, so its members change only through a plan: run the command again, with release 0.4.0 or later")
+		return errors.New("the cluster has a configuration group, so its members change only through a plan: run the command again")
 	}
 	return fmt.Errorf("the step is from epoch %d of the configuration group, which a recover has replaced by epoch %d", next.GroupEpoch, knownEpoch)
 }

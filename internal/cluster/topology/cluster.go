@@ -95,7 +95,7 @@ type Node struct {
 	// Machine, Host and ListenHost are those of the node's machine.
 	Machine, Host, ListenHost       string
 	ClientPort, PeerPort, AdminPort int
-	// Zone is that of the node's machine. 0.3.0 refuses a request that has the field.
+	// Zone is that of the node's machine.
 	Zone string `json:",omitempty"`
 	// A learner receives the log and does not vote. A drained node leads only if no other node can.
 	IsLearner, IsDrained bool

@@ -46,7 +46,7 @@ type hello struct {
 	directoryID string
 }
 
-// taggedHelloFields end a hello. A peer of protocol version 5 sends none, and ignores them.
+// taggedHelloFields end a hello.
 var taggedHelloFields = wire.TaggedFields[hello]{}
 
 func appendHello(buffer []byte, h hello) []byte {
@@ -82,13 +82,7 @@ func decodeHello(data []byte) (hello, error) {
 		return h, reader.Err()
 	}
 	h.generation = raft.ReadGeneration(&reader)
-	// Version 5 omits the next two fields if they are zero.
-	if reader.Len() > 0 {
-		h.retention = time.Duration(reader.ReadBounded(math.MaxInt64))
-	}
-	if reader.Len() > 0 {
-		h.directoryID = string(reader.ReadBytes())
-	}
+	h.retention, h.directoryID = time.Duration(reader.ReadBounded(math.MaxInt64)), string(reader.ReadBytes())
 	taggedHelloFields.ReadFields(&reader, &h)
 	return h, reader.Err()
 }
@@ -97,7 +91,7 @@ func decodeHello(data []byte) (hello, error) {
 func negotiateVersion(local, remote versionRange) (raft.ProtocolVersion, error) {
 	version := min(local.highest, remote.highest)
 	if version < max(local.lowest, remote.lowest) {
-		return 0, fmt.Errorf("protocol versions %d to %d do not overlap the supported %d to %d: a rolling upgrade must pass through each release",
+		return 0, fmt.Errorf("protocol versions %d to %d do not overlap the supported %d to %d: a rolling upgrade must start from release 0.5.0, and pass through each later one",
 			remote.lowest, remote.highest, local.lowest, local.highest)
 	}
 	return version, nil

@@ -103,21 +103,20 @@ func (s *DocumentStore) EstablishUsers(ctx context.Context) error {
 	})
 }
 
-// CheckUsersAreStored returns an error if a node admits other users than those of the document, as one of release 0.5.0 does
-// before an adoption or after an offline edit. A new process would silently replace them.
-func (c *Client) CheckUsersAreStored(ctx context.Context) error {
-	if !c.cluster.IsSecured() {
-		return nil
-	}
+// CheckUpgrade returns an error if a machine's release is too old, or if it admits other users than those of the document, as
+// release 0.5.0 does before an adoption or after an offline edit. A new process would silently replace them.
+func (c *Client) CheckUpgrade(ctx context.Context) error {
 	digest := c.document.ParseUsers().ComputeDigest()
 	return ForEachNode(c.selectMachineNodes(), func(node topology.Node) error {
-		status, _ := c.GetStatus(ctx, node) // The caller reports a silent node.
-		if status.Security == nil || status.Security.Users == digest || !status.Configuration.HasCache || status.Security.AreUsersUnconfirmed ||
-			status.Replica.SupportedFeatureVersion > raft.FeatureVersionCorrections {
-			return nil
+		switch status, err := c.GetStatus(ctx, node); { // The caller reports a silent node.
+		case status.ProcessID == 0 || status.Replica.SupportedFeatureVersion > raft.FeatureVersionCorrections:
+		case err != nil:
+			return err
+		case status.Security != nil && status.Security.Users != digest && status.Configuration.HasCache:
+			return errors.New("it admits the users of its users.toml, but this release admits only those of the configuration group: " +
+				"with release 0.5.0 and the current users.toml, run leasekv adopt, and then leasekv user set-role NAME admin for an admin")
 		}
-		return errors.New("it admits the users of its users.toml, but this release admits only those of the configuration group: " +
-			"with release 0.5.0 and the current users.toml, run leasekv adopt, and then leasekv user set-role NAME admin for an admin")
+		return nil
 	})
 }
 

@@ -64,7 +64,7 @@ func (c *Client) GetStatus(ctx context.Context, node topology.Node) (adminapi.No
 	if err := c.sendQuery(ctx, node, adminapi.StatusPath, &status); err != nil {
 		return status, err
 	}
-	return status, c.checkSettings(node, &status.Replica)
+	return status, c.checkCompatibility(node, &status.Replica)
 }
 
 // GetFaults returns the fault settings of node and their effects so far.

@@ -66,7 +66,7 @@ func (c *Client) GetInventory(ctx context.Context, node topology.Node) (replica.
 	if err := c.sendQuery(ctx, node, adminapi.InventoryPath, &inventory); err != nil {
 		return inventory, err
 	}
-	return inventory, c.checkSettings(node, &inventory.Status)
+	return inventory, c.checkCompatibility(node, &inventory.Status)
 }
 
 // FenceEpoch durably ends the earlier epochs on node.

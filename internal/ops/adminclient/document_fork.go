@@ -38,7 +38,7 @@ func (s *DocumentStore) FindFork(ctx context.Context) (*Fork, error) {
 		return nil, AnnotateError(leader, err)
 	} else if !report.IsLeader {
 		return nil, ErrGroupUnavailable
-	} else if report.StoredDocument == nil { // The group is starting, or the leader runs release 0.4.0.
+	} else if report.StoredDocument == nil { // The group is starting.
 		return nil, nil
 	}
 	stored, err := configuration.DecodeDocument(report.StoredDocument)

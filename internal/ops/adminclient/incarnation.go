@@ -47,9 +47,7 @@ func (c *Client) AssignIncarnation(ctx context.Context, incarnation raft.History
 		}
 		return AnnotateError(nodes[index], c.sendCommand(ctx, nodes[index], adminapi.OriginPath, replica.OriginRequest{Origin: incarnation}))
 	})
-	// Release 0.3.0 refuses a cluster file with an incarnation.
-	hasEarlierRelease := slices.ContainsFunc(statuses, func(status adminapi.NodeStatus) bool { return status.Identity == nil })
-	if err != nil || c.SaveIncarnation == nil || hasEarlierRelease {
+	if err != nil || c.SaveIncarnation == nil {
 		return err
 	}
 	return c.SaveIncarnation(incarnation)
@@ -62,8 +60,8 @@ func (c *Client) ConfirmIncarnation(ctx context.Context) (raft.HistoryID, error)
 		return 0, err
 	}
 	err := runConcurrently(len(status.Shards), func(shard int) error {
-		if slices.ContainsFunc(status.Shards[shard].Members, func(member MemberStatus) bool { return member.Status == nil || member.Status.Identity == nil }) {
-			return errors.New("every node must respond, and run release 0.4.0 or later")
+		if slices.ContainsFunc(status.Shards[shard].Members, func(member MemberStatus) bool { return member.Status == nil }) {
+			return errors.New("every node must respond")
 		}
 		leader, _ := c.cluster.FindNode(status.Shards[shard].Leader)
 		actual, err := c.FetchLayout(ctx, leader)

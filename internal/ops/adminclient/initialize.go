@@ -8,7 +8,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
@@ -51,7 +50,7 @@ func (c *Client) WaitForFeatureVersions(ctx context.Context) error {
 		return RetryUntilSuccess(ctx, func() error {
 			status := c.queryShard(ctx, shard, (*adminapi.NodeStatus).IsServing)
 			leader := status.FindLeaderMember()
-			if leader == nil || leader.Status.Replica.FeatureVersion < min(leader.Status.Replica.SupportedFeatureVersion, raft.FeatureVersionRegistry) {
+			if leader == nil || leader.Status.Replica.FeatureVersion < adminapi.OldestFeatureVersion {
 				return fmt.Errorf("shard %d has not raised its feature version, which needs all members: %s", shard, status.DescribeProblems())
 			}
 			return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-// ErrNoSupervisor means that a machine has no monitor port, or that no supervisor of 0.4.0 or later listens on it.
+// ErrNoSupervisor means that a machine has no monitor port, or that no supervisor listens on it.
 // Nodes can run that way.
 var ErrNoSupervisor = errors.New("no supervisor serves the monitor port")
 

@@ -69,7 +69,7 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 	if err := c.sendQuery(ctx, node, adminapi.MembersPath+query, &response); err != nil {
 		return clusterView{}, err
 	}
-	// Release 0.3.0 states no LayoutSet.Incarnation.
+	// The view of a node follows the origin of its data with a delay.
 	response.Incarnation = *cmp.Or(response.Origin, new(cmp.Or(response.RelayedOrigin, response.Incarnation)))
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
 	view := clusterView{cluster: cluster, origin: response.Origin, relayedOrigin: response.RelayedOrigin, documentRevision: response.DocumentRevision}

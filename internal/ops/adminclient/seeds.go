@@ -14,7 +14,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // unadoptedError marks the failure of a seed that belongs to a cluster without a configuration group, and is not merely empty.
@@ -97,11 +96,7 @@ func fetchInfoFields(ctx context.Context, address string, source credentials.Sou
 func newClientFromNode(ctx context.Context, address string, fields map[string]string, securityDirectory string) (*Client, error) {
 	node := topology.Node{Machine: fields["machine"]}
 	if _, err := fmt.Sscan(fields["node_id"]+" "+fields["admin_port"], &node.ID, &node.AdminPort); err != nil {
-		err = errors.New("it is no current node or gateway of leasekv 0.4.0 or later")
-		if node.ID != raft.None {
-			err = unadoptedError{err}
-		}
-		return nil, err
+		return nil, errors.New("it is no current node or gateway of leasekv 0.5.0 or later")
 	}
 	node.Host, _, _ = net.SplitHostPort(address) // The address has been dialed.
 	seedClient := NewClient(&topology.Cluster{ID: fields["cluster_id"], SecurityDirectory: securityDirectory})

@@ -207,7 +207,7 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, conf
 		return errOtherUsers
 	}
 	switch address, hasGateway := c.cluster.FindGatewayAddress(machineName); {
-	case err == nil && status.UsersRevision != nil && *status.UsersRevision < confirmation.revision:
+	case err == nil && status.UsersRevision < confirmation.revision:
 		return errOtherUsers
 	case err == nil && status.Gateway == nil:
 		return nil

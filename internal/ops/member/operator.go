@@ -250,9 +250,6 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	if err := o.checkZoneSupport(ctx, slices.Concat(steps...)); err != nil {
-		return err
-	}
 	getListenHosts := sync.OnceValue(func() map[string]string { return o.fetchListenHosts(ctx) })
 	if err := o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {
 		return o.checkSteps(ctx, shard, steps[shard], getListenHosts)

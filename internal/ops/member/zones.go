@@ -2,12 +2,10 @@ package member
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // SetZone records the zone of the named machine in the layouts of its shards. It moves no node.
@@ -135,21 +133,4 @@ func countRemainingVoters(layout topology.Layout) topology.ZoneCounts {
 	layout.Nodes = slices.DeleteFunc(slices.Clone(layout.Nodes), func(node topology.Node) bool { return node.IsLearner })
 	removeReplacedNodes(&layout)
 	return topology.CountZoneVoters(layout.Nodes)
-}
-
-// checkZoneSupport returns an error if steps contain a zone, and a node of any shard runs a release that cannot decode one.
-func (o *Operator) checkZoneSupport(ctx context.Context, steps []step) error {
-	if !slices.ContainsFunc(steps, func(next step) bool {
-		return slices.ContainsFunc(next.layout.Nodes, func(node topology.Node) bool { return node.Zone != "" })
-	}) {
-		return nil
-	}
-	for _, shard := range o.getClient().GetClusterStatus(ctx).Shards {
-		for _, member := range shard.Members {
-			if member.Status != nil && !member.Status.IsLoading() && member.Status.Replica.SupportedFeatureVersion <= raft.FeatureVersionConfirmedCommits {
-				return fmt.Errorf("zones need release 0.4.0 on every machine, and node %d on %s runs %s", member.ID, member.Machine, member.Status.Metrics.Version)
-			}
-		}
-	}
-	return nil
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // ErrUnsupervised means that a node has no supervisor that could run the configuration group.
-var ErrUnsupervised = errors.New("a configuration group needs leasekv machine of release 0.4.0 or later on every machine")
+var ErrUnsupervised = errors.New("a configuration group needs leasekv machine on every machine")
 
 // AdoptionOptions configures AdoptCluster.
 type AdoptionOptions struct {

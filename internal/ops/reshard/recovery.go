@@ -13,7 +13,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -54,7 +53,7 @@ func CheckRecoveredSlots(ctx context.Context, client *adminclient.Client, seeds 
 	}
 	if hasSlotTables {
 		for _, seed := range seeds {
-			result.DisabledSlots[seed.Shard], result.Obstacles[seed.Shard] = selectDisabledSlots(document, client.GetCluster().GetInitialShardCount(), seed)
+			result.DisabledSlots[seed.Shard] = selectDisabledSlots(document, client.GetCluster().GetInitialShardCount(), seed)
 		}
 		return result, nil
 	}
@@ -70,15 +69,11 @@ func CheckRecoveredSlots(ctx context.Context, client *adminclient.Client, seeds 
 }
 
 // selectDisabledSlots returns none for a shard that has no copy of its initial slots, and cannot serve them either.
-func selectDisabledSlots(document *configuration.Document, initialShardCount int, seed Seed) (slot.Set, error) {
-	isSupported, isEmpty := seed.Status.SupportedFeatureVersion >= raft.FeatureVersionCorrections, seed.Status.KeyCount == 0 && seed.Status.RequestIDCount == 0
-	switch {
-	case seed.Shard >= initialShardCount || isSlotTableRecorded(document, seed.Shard) && (isEmpty || !isSupported):
-		return nil, nil
-	case !isSupported:
-		return nil, fmt.Errorf("slots may have moved since the end of the log of node %d, and its release cannot disable them: run a newer release of leasekv on %s", seed.ID, seed.Machine)
+func selectDisabledSlots(document *configuration.Document, initialShardCount int, seed Seed) slot.Set {
+	if isEmpty := seed.Status.KeyCount == 0 && seed.Status.RequestIDCount == 0; seed.Shard >= initialShardCount || isEmpty && isSlotTableRecorded(document, seed.Shard) {
+		return nil
 	}
-	return slot.NewEvenMap(initialShardCount).GetSlots(seed.Shard), nil
+	return slot.NewEvenMap(initialShardCount).GetSlots(seed.Shard)
 }
 
 func hasSlotTable(ctx context.Context, client *adminclient.Client, node topology.Node) bool {

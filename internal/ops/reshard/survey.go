@@ -43,9 +43,7 @@ func surveyShards(ctx context.Context, client *adminclient.Client, document *con
 			s.dataSizes = append(s.dataSizes, 0)
 			continue
 		}
-		if err := s.addShard(shard); err != nil {
-			return s, fmt.Errorf("slot moves need release 0.4.0 on every machine: %w", err)
-		}
+		s.addShard(shard)
 	}
 	reports, err := client.CollectSlotReports(ctx)
 	if err != nil {
@@ -67,13 +65,10 @@ func surveyShards(ctx context.Context, client *adminclient.Client, document *con
 	return s, nil
 }
 
-func (s *survey) addShard(shard adminclient.ShardStatus) error {
+func (s *survey) addShard(shard adminclient.ShardStatus) {
 	for _, member := range shard.Members {
 		if member.Status == nil || member.Status.IsLoading() {
 			continue
-		}
-		if member.Status.Replica.SupportedFeatureVersion < raft.FeatureVersionMoves {
-			return fmt.Errorf("node %d on %s runs %s", member.ID, member.Machine, member.Status.Metrics.Version)
 		}
 		if memory := member.Status.Replica.MachineMemory; memory.LimitName != "" {
 			s.spareSizes[member.Machine] = memory.AvailableBytes - memory.RequiredBytes
@@ -82,10 +77,7 @@ func (s *survey) addShard(shard adminclient.ShardStatus) error {
 	}
 	leader := shard.FindLeaderMember().Status.Replica
 	s.featureVersions[shard.Shard] = leader.FeatureVersion
-	if s.dataSizes = append(s.dataSizes, leader.MemoryBytes); leader.FeatureVersion < raft.FeatureVersionMoves {
-		return fmt.Errorf("shard %d has feature version %d until all its members have run that release", shard.Shard, leader.FeatureVersion)
-	}
-	return nil
+	s.dataSizes = append(s.dataSizes, leader.MemoryBytes)
 }
 
 // checkFeatureVersions returns an error for a move whose target would refuse the source's records until the upgrade is complete.

@@ -25,8 +25,7 @@ const (
 	holdPollInterval = 5 * time.Millisecond
 )
 
-// HistoryFileVariable names the file in which a node records its history across reboots. It is an environment
-// variable because the executable may have been replaced by an earlier release, which would reject a flag.
+// HistoryFileVariable names the file in which a node records its history across reboots.
 const HistoryFileVariable = "LEASEKV_HISTORY_FILE"
 
 // processExit describes the end of one process.

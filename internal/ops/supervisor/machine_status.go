@@ -28,7 +28,7 @@ func (s *supervisor) recordFailure(name processName, exit processExit) {
 func (s *supervisor) getMachineStatus(machineName string) adminapi.MachineStatus {
 	cluster := s.cluster.Load()
 	status := adminapi.MachineStatus{ClusterID: cluster.ID, Name: machineName, Disk: adminapi.ReadDiskSpace(string(s.Directory))}
-	status.UsersRevision = new(s.findLowestUsersRevision())
+	status.UsersRevision = s.findLowestUsersRevision()
 	if runner, found := s.gateways.findRunner(machineName); found {
 		status.Gateway = runner.getStatus()
 	}

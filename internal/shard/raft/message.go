@@ -5,11 +5,11 @@ import "fmt"
 // ProtocolVersion selects the encoding of messages. Nodes of different releases share a shard during an upgrade.
 type ProtocolVersion uint64
 
-// The versions that this build speaks. The oldest is that of release 0.3.0.
+// The versions that this build speaks. The oldest is that of release 0.5.0.
 const (
-	OldestProtocolVersion ProtocolVersion = 5
 	// TaggedProtocolVersion is the first version whose hellos and messages end with tagged fields.
 	TaggedProtocolVersion ProtocolVersion = 6
+	OldestProtocolVersion                 = TaggedProtocolVersion
 	// UsersProtocolVersion is the first version in which the peers of a secured shard state their users.
 	UsersProtocolVersion  ProtocolVersion = 7
 	NewestProtocolVersion                 = UsersProtocolVersion
