@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
-const confirmShardCountUsage = "accept data of the first release whose keys suggest that shard_count was lowered"
+const confirmShardCountUsage = "accept data of release 0.1.0, which does not record shard_count, although its keys suggest that it was lowered; hash tags chosen by slot can cause that"
 
 func newNodeCommand() *cobra.Command {
 	var (

@@ -101,10 +101,13 @@ func (c *usersConfirmer) sendStatement(peer raft.NodeID) {
 
 func (c *usersConfirmer) receiveStatement(peer raft.NodeID, payload []byte) error {
 	stated, err := decodeUsersStatement(payload)
-	if err == nil {
-		c.statements[peer], c.checkedView = stated, nil
+	if err != nil || c.node.security == nil {
+		return err
 	}
-	return err
+	if c.statements[peer], c.checkedView = stated, nil; c.node.options.DocumentCache == "" && stated.revision != (configuration.Revision{}) {
+		c.node.documents.publishUsers() // The cluster has a group, so the users file of a node without a supervisor may be outdated.
+	}
+	return nil
 }
 
 func (c *usersConfirmer) forgetPeer(peer raft.NodeID) {

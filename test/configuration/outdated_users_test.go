@@ -189,3 +189,12 @@ func TestMachinesIgnoreTheirUsersFile(t *testing.T) {
 		require.Contains(t, c.sendCommand(address, "former", "PING"), "WRONGPASS")
 	}
 }
+
+func TestNodeWithoutItsSupervisorDropsTheUsersOfItsFile(t *testing.T) {
+	c, seeds := startClusterWithUsers(t, "former")
+	c.requireSuccess("user", "remove", "former")
+	id := c.getClient().GetCluster().GetMachineNodes("m3")[0].ID
+	c.stopMachines("m3")
+	testcluster.StartCommand(t, "node", "--config", c.getPath("first/cluster.toml"), fmt.Sprint("--id=", id), "--data-dir", supervisor.Directory(c.getPath("m3")).GetNodeDirectory(id))
+	c.waitForReply(unconfirmedUsersReply, seeds[0], "former", "PING")
+}
