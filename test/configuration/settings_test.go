@@ -48,7 +48,7 @@ func TestUsersAndSettingsReachGatewaysAndAMachineThatWasDown(t *testing.T) {
 	addresses := []string{
 		c.getClient().GetCluster().Nodes[0].GetClientAddress(), c.getGatewayAddress("m2"), fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1)),
 	}
-	require.NoError(t, testcluster.StartCommand(t, "gateway", "--seeds", addresses[0], "--listen", addresses[2], "--security-dir", c.getPath("first/security"),
+	require.NoError(t, testcluster.StartCommand(t, "gateway", "--allow-any-incarnation", "--seeds", addresses[0], "--listen", addresses[2], "--security-dir", c.getPath("first/security"),
 		"--certificate", c.getPath("operator/security/gateway-application.pem")).WaitUntilReady(testcluster.NewContext(t)))
 	c.requireSuccess("user", "add", "former", "read-write")
 	assert.Equal(t, "PONG", c.sendCommand(addresses[0], "former", "PING"))
