@@ -1,7 +1,7 @@
 package adminclient
 
 import (
-	"io"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // countingServer answers every request with an empty object, or closes its connection once if dropsNext is set.
@@ -26,7 +27,7 @@ func startCountingServer(t *testing.T) *countingServer {
 		if s.requestCount.Add(1); s.dropsNext.Swap(false) {
 			panic(http.ErrAbortHandler)
 		}
-		_, _ = io.WriteString(writer, "{}") // The client reports a failure.
+		_, _ = fmt.Fprintf(writer, `{"replica": {"supported_feature_version": %d}}`, raft.NewestFeatureVersion) // The client reports a failure.
 	}))
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {

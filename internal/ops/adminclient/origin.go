@@ -24,11 +24,20 @@ func (c *Client) ProposeOrigin(ctx context.Context, node topology.Node) (raft.Hi
 	return status.Replica.GetHistory().Origin, AnnotateError(node, err)
 }
 
+// oldReleaseError is an ErrAccessDenied, so that no command retries the node, or gives it up as unreachable.
+type oldReleaseError struct{}
+
+func (oldReleaseError) Error() string {
+	return "it runs release 0.4.0 or earlier: " + adminapi.UpgradeAdvice
+}
+
+func (oldReleaseError) Unwrap() error { return ErrAccessDenied }
+
 // checkCompatibility returns an error if node runs an unsupported release, or if the client's cluster file contradicts that of node.
 // A backup would then omit shards, a restore would misplace keys, and a recover would count the wrong majority.
 func (c *Client) checkCompatibility(node topology.Node, status *replica.Status) error {
 	if status.SupportedFeatureVersion < adminapi.OldestFeatureVersion {
-		return fmt.Errorf("it runs release 0.4.0 or earlier: %s", adminapi.UpgradeAdvice)
+		return oldReleaseError{}
 	}
 	if err := c.cluster.GetFixedSettings(node.Shard).CheckMatch(status.GetHistory().Settings); err != nil {
 		return fmt.Errorf("this command's cluster file differs from the node's: %w", err)

@@ -27,6 +27,7 @@ type electionBackend struct {
 }
 
 func (b electionBackend) GetStatus(context.Context) (status adminapi.NodeStatus, _ error) {
+	status.Replica.SupportedFeatureVersion = raft.NewestFeatureVersion
 	if b.leaders[b.requestCount.Load()] == b.id {
 		status.Replica.Role, status.Replica.LeaseRemaining = raft.RoleLeader, time.Second
 	}
@@ -55,7 +56,7 @@ func TestTransferRepeatsItsRequestUpToALimit(t *testing.T) {
 	} {
 		var requestCount, refusalCount atomic.Int32
 		refusalCount.Store(test.refusalCount)
-		cluster := &topology.Cluster{ID: "test", ShardCount: 1, ReplicaCount: 3}
+		cluster := &topology.Cluster{ID: "test", ShardCount: 1, ReplicaCount: 3, Revisions: make([]topology.Revision, 1)}
 		cluster.Timing.ElectionTimeout = 100 * time.Millisecond
 		var nodes []topology.Node
 		for replica := range 3 {

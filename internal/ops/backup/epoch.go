@@ -102,31 +102,6 @@ func findCommonFeatureVersion(members []Member) raft.FeatureVersion {
 	return version
 }
 
-// acceptsFeatureVersion reports whether the member, as a seed, obeys adminapi.EpochStart.FeatureVersion.
-func (m *Member) acceptsFeatureVersion() bool {
-	return m.Inventory.Status.SupportedFeatureVersion >= raft.FeatureVersionCorrections
-}
-
-// selectRestoreSeed returns the preferred leader of layout, unless only other voters accept a feature version.
-func selectRestoreSeed(members []Member, layout topology.Layout) raft.NodeID {
-	candidates := filterMembers(members, func(member *Member) bool {
-		node := layout.FindNode(member.Node.ID)
-		return node != nil && !node.IsLearner && member.acceptsFeatureVersion()
-	})
-	if len(candidates) == 0 || slices.ContainsFunc(candidates, func(member Member) bool { return member.Node.ID == layout.PreferredLeader }) {
-		return layout.PreferredLeader
-	}
-	return candidates[0].Node.ID
-}
-
-// chooseFeatureVersion returns adminapi.EpochStart.FeatureVersion for an epoch that continues no log.
-func chooseFeatureVersion(fenced []Member, seed raft.NodeID) raft.FeatureVersion {
-	if slices.ContainsFunc(fenced, func(member Member) bool { return member.Node.ID == seed && member.acceptsFeatureVersion() }) {
-		return findCommonFeatureVersion(fenced)
-	}
-	return raft.FeatureVersionBase
-}
-
 // chooseEpoch returns an epoch above those that members are in or remember. It follows the wall clock where it can,
 // so that it also exceeds an epoch that only unreachable nodes or old disks remember.
 func chooseEpoch(members []Member, now time.Time) raft.Epoch {
@@ -148,23 +123,17 @@ func findEpochLimit(members []Member) (epoch raft.Epoch) {
 // epochIdentity distinguishes the epochs of two commands that have chosen the same number.
 type epochIdentity struct {
 	number raft.Epoch
-	// id is 0 if a member runs a release without histories.
-	id raft.HistoryID
+	id     raft.HistoryID
 }
 
 // fenceMembers ends the current epoch on all of members, and returns the new one, which is at least request.Epoch.
 func fenceMembers(ctx context.Context, client *adminclient.Client, members []Member, request replica.FenceRequest) (epochIdentity, error) {
 	request.Epoch = max(request.Epoch, chooseEpoch(members, time.Now()))
-	if request.History.EpochID = adminclient.GenerateHistoryID(); !supportHistories(members) {
-		request.History = raft.History{}
-	}
-	observed := mergeLeaderships(members).MergeLeadership(replica.Leadership{PromiseDuration: client.GetCluster().Timing.ElectionTimeout})
+	request.History.EpochID = adminclient.GenerateHistoryID()
+	request.Observed = mergeLeaderships(members).MergeLeadership(replica.Leadership{PromiseDuration: client.GetCluster().Timing.ElectionTimeout})
 	requests := map[raft.NodeID]replica.FenceRequest{}
 	for _, member := range members {
-		request.DirectoryID, request.Observed = member.Inventory.Status.DirectoryID, observed
-		if member.Inventory.Leadership == (replica.Leadership{}) {
-			request.Observed = replica.Leadership{}
-		}
+		request.DirectoryID = member.Inventory.Status.DirectoryID
 		requests[member.Node.ID] = request
 	}
 	err := adminclient.ForEachNode(listNodes(members), func(node topology.Node) error { return client.FenceEpoch(ctx, node, requests[node.ID]) })
@@ -212,7 +181,7 @@ func (m *epochMonitor) checkProgress(shard adminclient.ShardStatus, now time.Tim
 			continue
 		}
 		status := &member.Status.Replica
-		isInEpoch := status.Epoch == m.epoch.number && (m.epoch.id == 0 || status.GetHistory().EpochID == m.epoch.id)
+		isInEpoch := status.Epoch == m.epoch.number && status.GetHistory().EpochID == m.epoch.id
 		isHolder := isInEpoch && !status.IsLogObsolete
 		if isComplete = isComplete && isHolder; isHolder || member.ID == m.seed {
 			m.holderTime = now

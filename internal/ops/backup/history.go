@@ -19,12 +19,9 @@ func (m *Member) hasLog() bool { return m.Inventory.Status.LastIndex > 0 }
 
 func (m *Member) getLogEpoch() raft.Epoch { return m.Inventory.LastTerm.GetEpoch() }
 
-// checkOriginSupport returns an error if one of members cannot store origin, which the other shards have, or has another one.
+// checkOriginSupport returns an error if one of members has another origin than the other shards.
 // After its fence, such a node would gossip the epochs and layouts of its previous cluster under origin.
 func checkOriginSupport(members []Member, origin raft.HistoryID) error {
-	if outdated := filterMembers(members, func(member *Member) bool { return member.Inventory.Status.History == nil }); origin != 0 && len(outdated) > 0 {
-		return fmt.Errorf("nodes %s cannot store the cluster's incarnation: run a newer release of leasekv on them", formatIDs(outdated))
-	}
 	foreign := filterMembers(members, func(member *Member) bool {
 		actual := member.getHistory().Origin
 		return member.Inventory.Status.Term > 0 && actual != 0 && actual != origin
@@ -34,11 +31,6 @@ func checkOriginSupport(members []Member, origin raft.HistoryID) error {
 			"start them on empty directories", formatIDs(foreign), origin)
 	}
 	return nil
-}
-
-// supportHistories reports whether no member runs a release without histories.
-func supportHistories(members []Member) bool {
-	return !slices.ContainsFunc(members, func(member Member) bool { return member.Inventory.Status.History == nil })
 }
 
 // selectLargestGroup returns the most members that match one of them.
@@ -128,7 +120,7 @@ func chooseOrigin(status adminclient.ClusterStatus, shards []int, ignoresUnreach
 			case member.Status == nil:
 				err = cmp.Or(err, fmt.Errorf("the cluster's incarnation is unknown, because no node with data responds: "+
 					"start node %d of shard %d, on an empty directory if its disk is lost", member.ID, shard.Shard))
-			case member.Status.Replica.History == nil || !slices.Contains(shards, shard.Shard) && member.Status.Replica.Term > 0:
+			case !slices.Contains(shards, shard.Shard) && member.Status.Replica.Term > 0:
 				return originChoice{}, nil
 			case member.Status.Replica.IsEmpty:
 				choice.arbiter = cmp.Or(choice.arbiter, member.ID)

@@ -22,7 +22,7 @@ func TestLeaderEpochsAreFetchedAfterTheLoad(t *testing.T) {
 	var requestCount atomic.Int64
 	expected := map[int]raft.Epoch{0: 9}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		var body any = replica.Inventory{LeaderEpochs: expected}
+		var body any = replica.Inventory{LeaderEpochs: expected, Status: replica.Status{SupportedFeatureVersion: raft.NewestFeatureVersion}}
 		if requestCount.Add(1) < 3 {
 			writer.WriteHeader(http.StatusConflict)
 			body = adminapi.ErrorResponse{Error: replica.ErrLoading.Error()}

@@ -317,11 +317,8 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Clien
 	p.Seed = seed
 	next := p.computeNextLayout(epoch.number)
 	start := adminapi.EpochStart{Epoch: epoch.number, Members: next.GetMembership(), Fenced: listFencedIDs(fenced), Dropped: p.listDroppedMembers(next)}
-	if len(p.DisabledSlots) > 0 && !seed.acceptsFeatureVersion() {
-		return epoch, fmt.Errorf("node %d has become the seed, and its release cannot disable the slots", seed.Node.ID)
-	}
 	if start.DisabledSlots = p.DisabledSlots.String(); !seed.hasLog() {
-		start.FeatureVersion = chooseFeatureVersion(fenced, seed.Node.ID)
+		start.FeatureVersion = findCommonFeatureVersion(fenced)
 	}
 	return epoch, adminclient.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, start))
 }

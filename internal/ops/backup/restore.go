@@ -155,7 +155,7 @@ func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, 
 	}
 	return runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		target := &targets[shard]
-		return waitForEpoch(ctx, client, target.layout, target.epoch, selectRestoreSeed(target.members, target.layout))
+		return waitForEpoch(ctx, client, target.layout, target.epoch, target.layout.PreferredLeader)
 	})
 }
 
@@ -283,7 +283,7 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 
 // seedShard sends the data to one voter, which passes it on to the other members.
 func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
-	seed := *target.layout.FindNode(selectRestoreSeed(target.members, target.layout))
+	seed := *target.layout.FindNode(target.layout.PreferredLeader)
 	readSlots := b.readSlots
 	if target.needsSlotTable {
 		readSlots = func(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
@@ -292,7 +292,7 @@ func (b *Backup) seedShard(ctx context.Context, options Options, target restoreT
 	}
 	err := readSlots(ctx, target.slots, func(input io.Reader) error {
 		start := adminapi.EpochStart{Epoch: target.epoch.number, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
-		start.FeatureVersion = chooseFeatureVersion(target.members, seed.ID)
+		start.FeatureVersion = findCommonFeatureVersion(target.members)
 		return adminclient.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,7 +71,7 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 	}
 }
 
-// The fence omits RequiresNoData, as if each node had found the write only in the grant that the fence closes.
+// The fence omits RequiresNoData and Observed, as if each node had found the write only in the grant that the fence closes.
 func TestWriteThatAppearsDuringTheFenceIsKept(t *testing.T) {
 	cluster, store, _ := startEmptyCluster(t)
 	ctx := testcluster.NewContext(t)
@@ -80,11 +81,13 @@ func TestWriteThatAppearsDuringTheFenceIsKept(t *testing.T) {
 	require.NoError(t, source.chooseHistories(ctx, cluster.Admin, []int{0}, targets))
 	require.NoError(t, store.Set(ctx, "b", []byte("written")))
 	members := queryMembers(ctx, cluster.Admin, listNodes(target.members))
-	for index := range members {
-		members[index].Inventory.Leadership = replica.Leadership{}
+	request := replica.FenceRequest{Epoch: max(target.minEpoch, chooseEpoch(members, time.Now())), History: target.history}
+	request.History.EpochID = adminclient.GenerateHistoryID()
+	for _, member := range members {
+		request.DirectoryID = member.Inventory.Status.DirectoryID
+		require.NoError(t, cluster.Admin.FenceEpoch(ctx, member.Node, request))
 	}
-	target.epoch, err = fenceMembers(ctx, cluster.Admin, members, replica.FenceRequest{Epoch: target.minEpoch, History: target.history})
-	require.NoError(t, err)
+	target.epoch = epochIdentity{request.Epoch, request.History.EpochID}
 
 	require.NoError(t, target.finishFence(ctx, cluster.Admin, nil))
 	require.True(t, target.isWritten)

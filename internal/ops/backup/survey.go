@@ -122,13 +122,11 @@ func (s *shardSurvey) getMember(id raft.NodeID) Member {
 
 // selectSeed returns the member with the most up-to-date log, or the zero value if there is no member. As in an election,
 // that log includes every committed entry that any of the others holds. Among equal logs it prefers a voter of layout, then a learner.
-// Among voters without a log it prefers one that accepts a feature version.
 func selectSeed(members []Member, layout topology.Layout) (seed Member) {
 	for index, member := range members {
 		best, position := seed.Inventory.GetLastPosition(), member.Inventory.GetLastPosition()
 		seedNode, node := layout.FindNode(seed.Node.ID), layout.FindNode(member.Node.ID)
-		raisesVersion := node != nil && !node.IsLearner && !member.hasLog() && member.acceptsFeatureVersion() && !seed.acceptsFeatureVersion()
-		if index == 0 || best.IsBefore(position) || best == position && ((seedNode == nil || seedNode.IsLearner) && node != nil || raisesVersion) {
+		if index == 0 || best.IsBefore(position) || best == position && (seedNode == nil || seedNode.IsLearner) && node != nil {
 			seed = member
 		}
 	}
