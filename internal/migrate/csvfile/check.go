@@ -18,6 +18,9 @@ const maxHashCount = 128 << 20
 // minRowSize is the size of a key, a delimiter and a line break.
 const minRowSize = 3
 
+// progressRecordCount spreads the cost of a progress report, which reads the clock.
+const progressRecordCount = 1024
+
 // CheckRecords implements migrate.Source.
 func (f *File) CheckRecords(ctx context.Context, addProgress func(int)) (migrate.Inventory, error) {
 	return f.checkRecords(ctx, addProgress, maxHashCount)
@@ -27,11 +30,12 @@ func (f *File) checkRecords(ctx context.Context, addProgress func(int), hashCoun
 	var keys keyStatistics
 	window := hashWindow{seed: maphash.MakeSeed(), last: math.MaxUint64, hashes: make([]uint64, 0, min(hashCount, f.info.Size()/minRowSize+4))}
 	err = f.forEachRecord(ctx, 0, &keys, func(record migrate.Record) error {
-		inventory.RecordCount++
-		addProgress(1)
+		if inventory.RecordCount++; inventory.RecordCount%progressRecordCount == 0 {
+			addProgress(progressRecordCount)
+		}
 		return window.addRecord(record)
 	})
-	if err != nil {
+	if addProgress(int(inventory.RecordCount % progressRecordCount)); err != nil {
 		return inventory, err
 	}
 	if err := keys.checkNumbers(); err != nil {

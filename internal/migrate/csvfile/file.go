@@ -168,11 +168,13 @@ func forEachRow(text io.Reader, delimiter rune, visit func(fields []string, line
 		}
 		if line, _ = reader.FieldPos(0); countFilledFields(fields) > 0 {
 			if err := visit(fields, line); err != nil {
-				return fmt.Errorf("line %d: %w", line, err)
+				return addLine(line, err)
 			}
 		}
 	}
 }
+
+func addLine(line int, err error) error { return fmt.Errorf("line %d: %w", line, err) }
 
 func countFilledFields(fields []string) (count int) {
 	for _, field := range fields {
@@ -185,7 +187,7 @@ func countFilledFields(fields []string) (count int) {
 
 // forEachRecord parses the rows after lastLine. keys may be nil.
 func (f *File) forEachRecord(ctx context.Context, lastLine int, keys *keyStatistics, visit func(migrate.Record) error) error {
-	err := forEachRow(f.newTextReader(), f.layout.delimiter, func(fields []string, line int) error {
+	err := forEachPrefetchedRow(f.newTextReader(), f.layout.delimiter, func(fields []string, line int) error {
 		if ctx.Err() != nil || line <= max(lastLine, f.layout.lastSkippedLine) {
 			return context.Cause(ctx)
 		}
