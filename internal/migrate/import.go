@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -127,6 +128,8 @@ type importRun struct {
 	result     Result
 	// keys is Inventory.Keys.
 	keys *KeySet
+	// unsavedEntries have yet to be appended to the key log.
+	unsavedEntries []keyEntry
 }
 
 // computeTTL returns the milliseconds that remain for record, rounded up, or 0 if it never expires.
@@ -167,8 +170,9 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 		},
 	}
 	// writeRange passes each batch to noteSubmitted before its writes, and to noteAcknowledged after them. Both edit r.state.
+	// An acknowledgement is saved with the next submission, so that a batch costs one sync.
 	writeRange := func(selected recordRange, noteSubmitted, noteAcknowledged func(*batch)) error {
-		return r.forEachBatch(ctx, selected, batchSteps{
+		err := r.forEachBatch(ctx, selected, batchSteps{
 			prepare: func(current *batch) error {
 				current.records = r.selectUnsubmittedRecords(current.records)
 				current.writes = make([]Record, 0, len(current.records))
@@ -178,15 +182,18 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 						current.writes = append(current.writes, record)
 					}
 				}
-				return r.logWrites(current.records, markerSubmitted, func(*importState) { noteSubmitted(current) })
+				r.noteWrites(current.records, markerSubmitted, func(*importState) { noteSubmitted(current) })
+				return r.saveProgress()
 			},
 			process: func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.writes) },
 			finish: func(current *batch) error {
 				addProgress(len(current.records))
 				r.result.CreatedCount = createdCount.Load()
-				return r.logWrites(current.records, markerAcknowledged, func(*importState) { noteAcknowledged(current) })
+				r.noteWrites(current.records, markerAcknowledged, func(*importState) { noteAcknowledged(current) })
+				return nil
 			},
 		})
+		return cmp.Or(err, r.saveProgress())
 	}
 	for r.CreatesUncertain && len(r.state.UncertainRanges) > 0 {
 		if err := writeRange(r.state.UncertainRanges[0], func(*batch) {}, func(*batch) {}); err != nil {

@@ -152,23 +152,26 @@ func (r *importRun) selectUnsubmittedRecords(records []Record) []Record {
 	})
 }
 
-// logWrites appends an entry with marker for each of records, and then applies edit to r.state and saves it. It may be called concurrently.
-func (r *importRun) logWrites(records []Record, marker uint32, edit func(state *importState)) error {
+// noteWrites adds an entry with marker for each of records, and applies edit to r.state. The next saveProgress stores both.
+// Both methods may be called concurrently.
+func (r *importRun) noteWrites(records []Record, marker uint32, edit func(state *importState)) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	if r.keys != nil && len(records) > 0 {
-		err := r.state.KeyLog.appendEntries(r.StateDirectory, func(yield func(keyEntry) bool) {
-			for _, record := range records {
-				if !yield(keyEntry{computeKeyDigest(record.Key), marker}) {
-					return
-				}
-			}
-		})
-		if err != nil {
-			return err
-		}
+	for index := 0; index < len(records) && r.keys != nil; index++ {
+		r.unsavedEntries = append(r.unsavedEntries, keyEntry{computeKeyDigest(records[index].Key), marker})
 	}
 	edit(r.state)
+}
+
+func (r *importRun) saveProgress() error {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	if len(r.unsavedEntries) > 0 {
+		if err := r.state.KeyLog.appendEntries(r.StateDirectory, slices.Values(r.unsavedEntries)); err != nil {
+			return err
+		}
+		r.unsavedEntries = r.unsavedEntries[:0]
+	}
 	return SaveState(r.result.StatePaths[0], r.state)
 }
 

@@ -226,7 +226,8 @@ func (r *importRun) loadLocationStates(location string) (persistentCount int64, 
 
 // updateState applies edit to r.state, and saves it. It may be called concurrently.
 func (r *importRun) updateState(edit func(state *importState)) error {
-	return r.logWrites(nil, markerSubmitted, edit)
+	r.noteWrites(nil, markerSubmitted, edit)
+	return r.saveProgress()
 }
 
 // LoadState decodes the state file at path into state, which it leaves unchanged if there is no file.
