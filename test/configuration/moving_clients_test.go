@@ -24,7 +24,7 @@ func (c *cluster) listSeeds() []string {
 }
 
 func (c *cluster) dialClient() *client.Client {
-	store, err := client.Dial(c.t.Context(), client.Options{Addresses: c.listSeeds()})
+	store, err := client.Dial(c.t.Context(), client.Options{AllowAnyIncarnation: true, Addresses: c.listSeeds()})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { store.Close() })
 	return store
