@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	defaultGatewayAddress = "127.0.0.1:6379"
-	maxGatewayConnections = 1_000_000
-	maxGatewayThreads     = 64
+	defaultGatewayAddress    = "127.0.0.1:6379"
+	maxGatewayConnections    = 1_000_000
+	maxGatewayThreads        = 64
+	maxDefaultGatewayThreads = 16
 )
 
 // gatewayFlags select the cluster of a gateway, either by a machine or by seeds.
@@ -53,9 +54,17 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 		Example: `  leasekv gateway --seeds db1:7000,db2:7000,db3:7000 --incarnation 5d1c0b7e92a4f638    # then connect with redis-cli`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.ThreadCount < 1 || options.ThreadCount > maxGatewayThreads {
+			if options.ThreadCount < 1 && command.Flags().Changed("threads") || options.ThreadCount > maxGatewayThreads {
 				return fmt.Errorf("--threads %d must be between 1 and %d", options.ThreadCount, maxGatewayThreads)
 			}
+			configure := source.configureFromSeeds
+			if source.clusterFile != "" {
+				configure = source.configureFromMachine
+			}
+			if err := configure(&options); err != nil {
+				return err
+			}
+			options.ThreadCount = cmp.Or(options.ThreadCount, min(max(runtime.NumCPU()/4, 1), 4))
 			loopCount := options.ThreadCount
 			if source.clusterFile != "" {
 				options.ServiceDirectory = os.Getenv(supervisor.ServiceDirectoryVariable)
@@ -64,13 +73,6 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 				loopCount++
 			}
 			node.ConfigureRuntimeForLoops(loopCount)
-			configure := source.configureFromSeeds
-			if source.clusterFile != "" {
-				configure = source.configureFromMachine
-			}
-			if err := configure(&options); err != nil {
-				return err
-			}
 			if options.MaxConnections < 1 || options.MaxConnections > maxGatewayConnections {
 				return fmt.Errorf("--max-connections %d must be between 1 and %d", options.MaxConnections, maxGatewayConnections)
 			}
@@ -97,7 +99,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.StringVar(&options.AnnouncedHost, "announce-host", "", "`HOST` in the slot map that cluster clients get (default: the machine's, or the address that they reached)")
 	flags.BoolVar(&options.ReplacesRunning, "replace", false, "take over from the gateway that listens on the same address, if there is one")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 0, "how long to hold a request for a leader (default: 20s, or two election timeouts of --config if that is more)")
-	flags.IntVar(&options.ThreadCount, "threads", min(max(runtime.NumCPU()/4, 1), 4), "`COUNT` of event loops; the default is a quarter of the CPUs, at most 4")
+	flags.IntVar(&options.ThreadCount, "threads", 0, "`COUNT` of event loops (default: half of the machine's CPUs, at most 16; with --seeds a quarter, at most 4)")
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "`COUNT` of client connections, if RLIMIT_NOFILE permits")
 	flags.UintVar(&supervisorFD, "supervisor-fd", 0, "socket on which a supervisor requests reports")
 	flags.Lookup("supervisor-fd").Hidden = true
@@ -159,7 +161,7 @@ func (f *gatewayFlags) configureFromMachine(options *gateway.Options) error {
 	options.ClusterID, options.AnnouncedHost = cluster.ID, cmp.Or(options.AnnouncedHost, machine.Host)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, min(max(2*cluster.Timing.ElectionTimeout, routing.DefaultRetryTimeout), gateway.MaxRetryTimeout))
 	options.MachineName, options.ListSeeds, options.LoadCluster = machine.Name, f.listMachineSeeds, f.loadCluster
-	if options.LoopCPUs, err = selectLoopCPUs(cluster, machine); err != nil {
+	if err = selectCPUs(options, cluster, machine); err != nil {
 		return err
 	}
 	if cluster.IsSecured() {
@@ -169,8 +171,9 @@ func (f *gatewayFlags) configureFromMachine(options *gateway.Options) error {
 	return err
 }
 
-// selectLoopCPUs returns nil unless machine shares a host, and its CPUs, with other machines and many nodes.
-func selectLoopCPUs(cluster *topology.Cluster, machine topology.Machine) ([]int, error) {
+// selectCPUs gives the gateway half of its machine's part of the host. It pins loops only if the machine shares its CPUs
+// with other machines and many nodes.
+func selectCPUs(options *gateway.Options, cluster *topology.Cluster, machine topology.Machine) error {
 	var names []string
 	nodeCount := 0
 	for _, other := range cluster.Machines {
@@ -179,10 +182,14 @@ func selectLoopCPUs(cluster *topology.Cluster, machine topology.Machine) ([]int,
 		}
 	}
 	cpus, err := affinity.GetAllowed()
-	if err != nil || len(names) == 1 || !affinity.NeedsPlacement(cpus, nodeCount) {
-		return nil, err
+	if err != nil {
+		return err
 	}
-	return affinity.SelectGatewayCPUs(cpus, slices.Index(names, machine.Name), len(names)), nil
+	options.ThreadCount = cmp.Or(options.ThreadCount, min((cpus.Count()-1)/(2*len(names))+1, maxDefaultGatewayThreads))
+	if len(names) > 1 && affinity.NeedsPlacement(cpus, nodeCount) {
+		options.CPUShare = affinity.Share{CPUs: cpus, GatewayIndex: slices.Index(names, machine.Name), GatewayCount: len(names)}
+	}
+	return nil
 }
 
 // listMachineSeeds returns one node of each machine, and others in the next call.

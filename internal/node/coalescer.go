@@ -35,6 +35,8 @@ type coalescer struct {
 	cpuCount             int
 	countRunnableThreads func() (int, error)
 	setPeriod            func(time.Duration)
+	// reportRates, unless nil, takes the growth per second in each window of the node's lease reads and of hostLoad.
+	reportRates func(readRate, hostLoad float64)
 
 	// requestCount of this node's requests are included in hostLoad.
 	requestCount uint64
@@ -42,13 +44,14 @@ type coalescer struct {
 }
 
 type loadSample struct {
-	time                   time.Time
-	requestCount, hostLoad uint64
+	time                              time.Time
+	requestCount, readCount, hostLoad uint64
 }
 
 // startCoalescer needs hostCounters. The nodes of the host share cpuCount CPUs.
 func (n *node) startCoalescer(cpuCount int) {
 	n.coalescer = &coalescer{hostLoad: &n.hostCounters.RequestLoad, cpuCount: cpuCount, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+	n.coalescer.reportRates = n.placer.newGatewayFollower()
 }
 
 func (n *node) stopCoalescer(cause error) {
@@ -64,10 +67,14 @@ func (c *coalescer) updatePeriod(now time.Time, counters server.Counters) error 
 	if elapsed < loadWindow {
 		return nil
 	}
-	end := loadSample{now, c.requestCount, c.hostLoad.Load()}
+	end := loadSample{now, c.requestCount, counters.LeaseReads, c.hostLoad.Load()}
 	c.windowStart = end
 	c.setPeriod(0)
-	period := computeCoalescingPeriod(float64(end.hostLoad-start.hostLoad) / elapsed.Seconds() / float64(c.cpuCount))
+	hostLoad := float64(end.hostLoad-start.hostLoad) / elapsed.Seconds()
+	if c.reportRates != nil {
+		c.reportRates(float64(end.readCount-start.readCount)/elapsed.Seconds(), hostLoad)
+	}
+	period := computeCoalescingPeriod(hostLoad / float64(c.cpuCount))
 	if requestRate := float64(end.requestCount-start.requestCount) / elapsed.Seconds(); requestRate*period.Seconds() < minRequestsPerPeriod {
 		return nil
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 // their load allows (journal/read-links.md).
 
 const (
-	// A worker's load is 1 at fullRequestRate requests a second, or if its iterations delay input by fullDelay.
-	fullRequestRate = 400_000
-	fullDelay       = time.Millisecond
+	// A worker's load is 1 at fullRequestRate requests a second, if its iterations delay input by fullDelay, or if
+	// fullQueuedFraction of them leave reads waiting for admission.
+	fullRequestRate    = 400_000
+	fullDelay          = 700 * time.Microsecond
+	fullQueuedFraction = 0.25
 	// A sample of at most maxLoadSample replaces one part in loadSmoothing of the load, so that a stall moves nothing.
 	maxLoadSample, loadSmoothing = 2, 4
 	// idleLoad exceeds the load of a worker without requests.
@@ -32,16 +35,19 @@ const moveBackOff = time.Second
 
 // workerLoad describes a worker to the others.
 type workerLoad struct {
-	load            float64
-	connectionCount int
+	load float64
+	// busyFraction is the part of its time for which the worker has recently run.
+	busyFraction float64
+	// linkCount of the connections are incoming links that have had a request in the last interval.
+	connectionCount, linkCount int
 }
 
 // balancer is the part of a worker that moves its connections to other workers.
 type balancer struct {
-	load float64
-	// iterationCount iterations since the last sample have taken busyDuration.
-	iterationCount int
-	busyDuration   time.Duration
+	workerLoad
+	// iterationCount iterations since the last sample have taken busyDuration, and queuedCount of them have left reads waiting.
+	iterationCount, queuedCount int
+	busyDuration                time.Duration
 	// move, unless nil, takes a connection to moveTarget. It is cancelled after one routing.MonitorInterval.
 	move         *server.Move
 	moveTarget   *worker
@@ -49,16 +55,21 @@ type balancer struct {
 	isDraining   bool
 }
 
-func (b *balancer) recordIteration(lag time.Duration) {
+func (b *balancer) recordIteration(lag time.Duration, hasWaitingReads bool) {
+	if hasWaitingReads {
+		b.queuedCount++
+	}
 	b.iterationCount++
 	b.busyDuration += lag
 }
 
 func (b *balancer) updateLoad(requestRate float64) {
 	busyFraction := b.busyDuration.Seconds() / routing.MonitorInterval.Seconds()
+	b.busyFraction += (min(busyFraction, 1) - b.busyFraction) / loadSmoothing
 	delay := busyFraction * b.busyDuration.Seconds() / float64(max(b.iterationCount, 1))
-	sample := min(max(requestRate/fullRequestRate, delay/fullDelay.Seconds()), maxLoadSample)
-	b.load, b.iterationCount, b.busyDuration = b.load+(sample-b.load)/loadSmoothing, 0, 0
+	queuedFraction := float64(b.queuedCount) / float64(max(b.iterationCount, 1))
+	sample := min(max(requestRate/fullRequestRate, delay/fullDelay.Seconds(), queuedFraction/fullQueuedFraction), maxLoadSample)
+	b.load, b.iterationCount, b.queuedCount, b.busyDuration = b.load+(sample-b.load)/loadSmoothing, 0, 0, 0
 }
 
 // selectMoveTarget returns the index of the worker that should get one connection of the worker at index, or -1.
@@ -75,6 +86,15 @@ func selectMoveTarget(workers []workerLoad, index, packedConnectionLimit int, co
 	})
 }
 
+// selectLinkTarget returns the index of the worker that should get one link of the worker at index, or -1. A busy link costs
+// two system calls in every iteration, and so counts for hundreds of clients without pipelining.
+func selectLinkTarget(workers []workerLoad, index int) int {
+	own := workers[index]
+	return slices.IndexFunc(workers, func(other workerLoad) bool {
+		return own.load > maxPackedLoad && other.load > idleLoad && other.load < own.load && other.linkCount+2 <= own.linkCount
+	})
+}
+
 func (g *gateway) getPackedConnectionLimit() int {
 	return min(maxPackedConnectionCount, g.workers[0].server.GetConnectionLimit())
 }
@@ -85,15 +105,21 @@ func (g *gateway) beginMove(w *worker) {
 		w.cancelMove()
 		w.nextMoveTime = w.backend.coarseTime + moveBackOff
 	}
-	if w.backend.coarseTime < w.nextMoveTime || w.isDraining || w.connectionCount.Load() == 0 {
+	if w.backend.coarseTime < w.nextMoveTime || w.isDraining || w.assignedCount.Load() == 0 {
 		return
 	}
 	loads := make([]workerLoad, len(g.workers))
 	for index, other := range g.workers {
-		loads[index] = workerLoad{other.published.Load().load, int(other.connectionCount.Load())}
+		loads[index] = other.published.Load().load
+		loads[index].connectionCount = int(other.assignedCount.Load())
 	}
-	index := selectMoveTarget(loads, slices.Index(g.workers, w), g.getPackedConnectionLimit(), w.server.CountActiveConnections)
-	if index >= 0 && loads[index].connectionCount < w.server.GetConnectionLimit() {
+	hasSpace := func(index int) bool {
+		return index >= 0 && loads[index].connectionCount < w.server.GetConnectionLimit()
+	}
+	ownIndex := slices.Index(g.workers, w)
+	if index, links := selectLinkTarget(loads, ownIndex), w.backend.local.activeLinks; hasSpace(index) {
+		w.move, w.moveTarget = w.server.BeginClientMove(links[rand.N(len(links))].client), g.workers[index]
+	} else if index = selectMoveTarget(loads, ownIndex, g.getPackedConnectionLimit(), w.server.CountActiveConnections); hasSpace(index) {
 		w.move, w.moveTarget = w.server.BeginMove(w.load > 1), g.workers[index]
 	}
 }
@@ -116,8 +142,8 @@ func (b *balancer) cancelMove() {
 func (g *gateway) assignConnection() *worker {
 	floor := int64(g.getPackedConnectionLimit() - 1)
 	w := slices.MinFunc(g.workers, func(left, right *worker) int {
-		return cmp.Compare(max(left.connectionCount.Load(), floor), max(right.connectionCount.Load(), floor))
+		return cmp.Compare(max(left.assignedCount.Load(), floor), max(right.assignedCount.Load(), floor))
 	})
-	w.connectionCount.Add(1)
+	w.assignedCount.Add(1)
 	return w
 }

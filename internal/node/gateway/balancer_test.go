@@ -23,7 +23,7 @@ func TestConnectionsSpreadUnderLoadAndGatherAfterIt(t *testing.T) {
 		for step := range 400 {
 			var loads []workerLoad
 			for _, count := range actual {
-				loads = append(loads, workerLoad{float64(count) * scenario.connectionLoad, count})
+				loads = append(loads, workerLoad{load: float64(count) * scenario.connectionLoad, connectionCount: count})
 			}
 			index := step % len(loads)
 			if target := selectMoveTarget(loads, index, maxPackedConnectionCount, func() int { return actual[index] }); target >= 0 {

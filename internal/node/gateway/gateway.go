@@ -48,8 +48,8 @@ type Options struct {
 	LoadCluster func() (*topology.Cluster, error)
 	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
 	ThreadCount int
-	// LoopCPUs holds the CPU of each of the first loops. The others may run on any.
-	LoopCPUs []int
+	// CPUShare gives each of the first loops a CPU. The others may run on any.
+	CPUShare affinity.Share
 	// RetryTimeout is how long a request is held for a leader.
 	RetryTimeout time.Duration
 	// Security makes clients use TLS and AUTH. It is required with GetCredentials, which secures the connections to nodes.
@@ -90,8 +90,8 @@ type gateway struct {
 	options Options
 	workers []*worker
 	serviceParts
-	cpuLoad          affinity.LoadMeter
-	servicePlacement servicePlacement
+	cpuLoad affinity.LoadMeter
+	threads threadPlacement
 	// loop is that of the first worker. It runs the listener, and owns the fields below.
 	loop       *eventloop.Loop
 	listener   *eventloop.Listener
@@ -188,11 +188,12 @@ func Run(ctx context.Context, options Options) error {
 		g.goroutines.Go(func() { g.serveSupervisor(runContext) })
 	}
 	defer context.AfterFunc(ctx, func() { g.loop.Post(func() { g.beginDrain(runContext, stopSchedule) }) })()
+	g.goroutines.Go(func() { g.placeThreads(runContext) })
 	var loops errgroup.Group
 	for index, w := range g.workers {
 		loops.Go(func() error {
 			defer g.stopWorkers()
-			return options.runPinned(index, func() error { return w.loop.Run(w.processIteration) })
+			return g.runWorkerThread(index, func() error { return w.loop.Run(w.processIteration) })
 		})
 	}
 	return cmp.Or(loops.Wait(), g.getSeedError())

@@ -34,13 +34,13 @@ func (c *counters) countAnswer(class routing.Class) {
 type statistics struct {
 	connections server.Counters
 	requests    counters
-	load        float64
+	load        workerLoad
 	// usersDigest is empty in a sum if the workers enforce different users.
 	usersDigest string
 }
 
 func (w *worker) publishStatistics() *statistics {
-	current := &statistics{w.server.GetCounters(), w.backend.counters, w.load, w.server.GetUsersDigest()}
+	current := &statistics{w.server.GetCounters(), w.backend.counters, w.workerLoad, w.server.GetUsersDigest()}
 	current.requests.linkReads = w.backend.local.linkReadCount
 	current.requests.sequencedWrites = w.backend.writes.answeredCount
 	w.published.Store(current)

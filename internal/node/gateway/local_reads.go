@@ -33,6 +33,8 @@ type localReads struct {
 	// These have had a reply in this iteration.
 	usedTables []*localTable
 	usedLinks  []*incomingLink
+	// activeLinks have had a reply since the last clearActiveLinks.
+	activeLinks []*incomingLink
 }
 
 // readWaiter has either a request, or a link and a tag.
@@ -46,11 +48,11 @@ type readWaiter struct {
 
 // incomingLink is the read link of a Go client or of another gateway.
 type incomingLink struct {
-	local           *localReads
-	unansweredCount int
-	client          server.Client
-	socket          *eventloop.Conn
-	isUsed          bool // is in usedLinks
+	local            *localReads
+	unansweredCount  int
+	client           server.Client
+	socket           *eventloop.Conn
+	isUsed, isActive bool // is in usedLinks, and in activeLinks
 
 	writes  *localWrites
 	streams map[readlink.ProcessToken]*writeStream
@@ -142,6 +144,17 @@ func (link *incomingLink) markUsed() {
 	if !link.isUsed {
 		link.isUsed, link.local.usedLinks = true, append(link.local.usedLinks, link)
 	}
+	if !link.isActive {
+		link.isActive, link.local.activeLinks = true, append(link.local.activeLinks, link)
+	}
+}
+
+func (l *localReads) clearActiveLinks() {
+	for _, link := range l.activeLinks {
+		link.isActive = false
+	}
+	clear(l.activeLinks)
+	l.activeLinks = l.activeLinks[:0]
 }
 
 func (l *localReads) runQueue() {

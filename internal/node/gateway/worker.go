@@ -26,9 +26,9 @@ type worker struct {
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
-	// Any goroutine may use these. connectionCount is an estimate, which includes the connections on their way.
-	published       atomic.Pointer[statistics]
-	connectionCount atomic.Int64
+	// Any goroutine may use these. assignedCount is an estimate, which includes the connections on their way.
+	published     atomic.Pointer[statistics]
+	assignedCount atomic.Int64
 }
 
 func (g *gateway) addWorker(bootID string) error {
@@ -40,20 +40,23 @@ func (g *gateway) addWorker(bootID string) error {
 	w.backend.sumStatistics = func() statistics { return g.sumStatistics(w) }
 	settings := g.options.Settings
 	settings.Share = server.Share{Index: len(g.workers), Count: g.options.ThreadCount, SumCounters: func() server.Counters { return g.sumStatistics(w).connections }}
-	isLender := len(g.workers) == lenderIndex
+	hasOwnCPU := len(g.workers) < len(g.options.CPUShare.ListLoopCPUs())
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)
 	w.repeatTask(routing.MonitorInterval, func() {
 		w.beginTimeoutChecks()
-		w.updateTickPeriod(g.cpuLoad.GetScarcity())
-		if isLender {
-			g.placeService(w.pacer.isOn)
+		if hasOwnCPU {
+			w.updateTickPeriod(0)
+		} else {
+			w.updateTickPeriod(g.cpuLoad.GetScarcity())
 		}
 		w.updateLoad(w.pacer.rate)
-		w.connectionCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
+		w.linkCount = len(w.backend.local.activeLinks)
+		w.assignedCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
 		g.beginMove(w)
+		w.backend.local.clearActiveLinks()
 	})
 	loop.ObserveIterations(func(_, lag time.Duration) {
-		w.recordIteration(lag)
+		w.recordIteration(lag, w.backend.admission.hasWaitingSessions())
 		w.backend.local.recordLatencies(lag)
 		w.backend.admission.finishIteration(lag)
 		loop.SetEventLimit(min(int(lag/lagPerEvent), maxEventLimit))

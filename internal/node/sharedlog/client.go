@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
@@ -40,6 +42,7 @@ type Client struct {
 	// attached is nil while no service has offered a log.
 	attached      *attachment
 	isMachineBusy atomic.Bool
+	leaderCPUs    atomic.Pointer[unix.CPUSet]
 }
 
 type attachment struct {
@@ -165,6 +168,9 @@ func (h serviceHandler) HandleMessage(message servicelink.Message) (err error) {
 	if message.Kind == kindBusy || message.Kind == kindNotBusy {
 		h.client.isMachineBusy.Store(message.Kind == kindBusy)
 	}
+	if message.Kind == kindLeaderCPUs {
+		return h.client.receiveLeaderCPUs(message)
+	}
 	if message.Kind == kindAlarm && !h.client.UsesOwnLog {
 		return h.receiveAlarm(message)
 	}
@@ -199,5 +205,6 @@ func (h serviceHandler) receiveAlarm(message servicelink.Message) error {
 
 func (h serviceHandler) HandleClose() {
 	h.client.isMachineBusy.Store(false)
+	h.client.leaderCPUs.Store(nil)
 	h.client.loop.Post(func() { h.client.replaceAttachment(nil) })
 }

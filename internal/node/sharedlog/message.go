@@ -31,6 +31,8 @@ const (
 	kindAlarm
 	// kindIdentityFile tells the service the path of the node's identity file, before any grant.
 	kindIdentityFile
+	// kindLeaderCPUs holds an argument of affinity.ParseList.
+	kindLeaderCPUs
 )
 
 var referenceFields = wire.TaggedFields[storage.SharedLogReference]{

@@ -20,6 +20,7 @@ func (s *Server) acceptNode(conn *servicelink.Conn) servicelink.Handler {
 	s.loop.Post(func() {
 		s.conns[conn] = true
 		s.sendLoad(conn)
+		s.sendLeaderCPUs(conn)
 		if s.active != nil {
 			s.offerLog(conn)
 		} else if !s.timer.IsScheduled() {

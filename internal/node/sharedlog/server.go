@@ -53,6 +53,8 @@ type Server struct {
 	pacer          pacer
 	recorder       grantRecorder
 	unflushedPipes []*writePipe
+	// leaderCPUs is the payload of kindLeaderCPUs, or empty.
+	leaderCPUs string
 	// loopLag is an injected fault.
 	loopLag time.Duration
 

@@ -34,8 +34,32 @@ func ParseList(list string) (*unix.CPUSet, error) {
 	return &set, nil
 }
 
+// FormatList returns an argument of ParseList, unless cpus is empty.
+func FormatList(cpus unix.CPUSet) string {
+	var numbers []string
+	for _, cpu := range ListCPUs(cpus) {
+		numbers = append(numbers, strconv.Itoa(cpu))
+	}
+	return strings.Join(numbers, ",")
+}
+
 // ConfineProcess restricts every thread of this process, and the processes that it starts later, to cpus.
 func ConfineProcess(cpus *unix.CPUSet) error {
+	if err := PlaceThreads(func(int) *unix.CPUSet { return cpus }); err != nil {
+		return err
+	}
+	actual, err := GetAllowed()
+	if err != nil {
+		return err
+	}
+	if actual != *cpus {
+		return fmt.Errorf("only %d of the %d listed CPUs are available", actual.Count(), cpus.Count())
+	}
+	return nil
+}
+
+// PlaceThreads restricts each thread of this process to the result of selectCPUs, unless that is nil.
+func PlaceThreads(selectCPUs func(threadID int) *unix.CPUSet) error {
 	confined := map[int]bool{}
 	// A thread that is not confined yet may start another, so the list is read until it has no new thread.
 	for hasNewThread := true; hasNewThread; {
@@ -50,17 +74,14 @@ func ConfineProcess(cpus *unix.CPUSet) error {
 				continue
 			}
 			confined[threadID], hasNewThread = true, true
+			cpus := selectCPUs(threadID)
+			if cpus == nil {
+				continue
+			}
 			if err := unix.SchedSetaffinity(threadID, cpus); err != nil && !errors.Is(err, unix.ESRCH) {
 				return fmt.Errorf("set the CPU affinity: %w", err)
 			}
 		}
-	}
-	actual, err := GetAllowed()
-	if err != nil {
-		return err
-	}
-	if actual != *cpus {
-		return fmt.Errorf("only %d of the %d listed CPUs are available", actual.Count(), cpus.Count())
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ const (
 	minScarceLoad, maxScarceLoad = 0.7, 0.85
 )
 
-// LoadMeter measures the work of all processes on the CPUs that this one may use. It does not know of cgroup quotas.
+// LoadMeter measures the work of all processes on the CPUs that the thread of Run may use. It does not know of cgroup quotas.
 type LoadMeter struct{ loadBits atomic.Uint64 }
 
 // GetScarcity returns 0 while threads rarely wait for a CPU, and up to 1 otherwise. It is safe on any goroutine.
@@ -34,10 +34,6 @@ func (m *LoadMeter) getLoad() float64 { return math.Float64frombits(m.loadBits.L
 
 // Run measures until ctx is done.
 func (m *LoadMeter) Run(ctx context.Context) error {
-	cpus, err := GetAllowed()
-	if err != nil {
-		return err
-	}
 	file, err := os.Open("/proc/stat")
 	if err != nil {
 		return err
@@ -48,6 +44,10 @@ func (m *LoadMeter) Run(ctx context.Context) error {
 	for ticks := time.Tick(loadInterval); ; {
 		text.Reset()
 		if _, err := text.ReadFrom(io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+			return err
+		}
+		cpus, err := GetAllowed()
+		if err != nil {
 			return err
 		}
 		sample, err := parseIdleTime(text.Bytes(), &cpus)

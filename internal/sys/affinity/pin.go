@@ -25,13 +25,8 @@ func PinGoroutine(cpu int) error {
 	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &cpus))
 }
 
-// SelectGatewayCPUs returns the CPUs for the event loops of the gateway at index, of gatewayCount that share cpus.
-// No two loops get the same. Otherwise the kernel wakes one on the CPU of another that wrote to it, where it
-// then waits for milliseconds. None gets a CPU of the followers, which run for as long (journal/read-latency.md).
-func SelectGatewayCPUs(cpus unix.CPUSet, index, gatewayCount int) (selected []int) {
-	leaderCPUs, _ := SplitByRole(cpus)
-	for numbers := ListCPUs(leaderCPUs); index < len(numbers); index += gatewayCount {
-		selected = append(selected, numbers[index])
-	}
-	return selected
+// LockGoroutine binds this goroutine to a thread of its own, and returns the thread's ID. The thread ends with the goroutine.
+func LockGoroutine() (threadID int) {
+	runtime.LockOSThread()
+	return unix.Gettid()
 }
