@@ -14,6 +14,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -27,6 +28,7 @@ from cluster import Cluster, UsageSampler, compute_busy_cores, compute_process_c
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 PEAK_READ_RATE, PEAK_DEBIT_RATE = 400_000, 25_000
 BULK_CPU_COUNT, BULK_START_SECONDS = 2, 2
+IMPORTED_KEY_COUNT = 500_000
 OVERLOAD_SECONDS, RECOVERY_SECONDS = 4, 2
 CAPACITY_FACTORS = (2, 3, 4, 6, 8, 11, 15, 20)
 OVERLOAD_FLAGS = "--read-timeout 1s --write-timeout 1s"
@@ -43,6 +45,8 @@ class Row:
     uses_tls: bool = False
     # The flags of a second generator, which runs on other connections and other keys.
     bulk_flags: str = ""
+    # A command of leasekv that is repeated beside the load. {} becomes a new name each time.
+    bulk_command: str = ""
     is_overload: bool = False
 
 
@@ -65,6 +69,8 @@ ROWS = {
     "bulk-load": Row(2, 10, bulk_flags="--key-prefix small: --keys 2000000 --value-size 100 --read-rate 0 --write-rate 800000 --write-timeout 1s"),
     "large-writes": Row(2, 10, bulk_flags=f"{LARGE_VALUES} --read-rate 0 --write-rate 200"),
     "large-reads": Row(2, 10, bulk_flags=f"{LARGE_VALUES} --read-rate 1000 --write-rate 0"),
+    "import": Row(2, 10, bulk_command="import keys.csv --key-prefix {}:"),
+    "export": Row(2, 10, bulk_command="export --output {}.csv"),
     "overload": Row(2, 20, is_overload=True),
 }
 
@@ -89,7 +95,7 @@ class Runner:
         return command + flags.split()
 
     def run_load(self, row: Row, peak_factor: float, flags: str = "") -> Result:
-        cpus = self.generator_cpus[:-BULK_CPU_COUNT] if row.bulk_flags else self.generator_cpus
+        cpus = self.generator_cpus[:-BULK_CPU_COUNT] if row.bulk_flags or row.bulk_command else self.generator_cpus
         rates = f"--read-rate {PEAK_READ_RATE * peak_factor} --write-rate {PEAK_DEBIT_RATE * peak_factor}"
         process = subprocess.run(self.build_command(row, cpus, f"{rates} {row.flags} {self.common_flags} {flags}"), capture_output=True, check=False)
         return parse_result(process.stdout, process.stderr)
@@ -114,9 +120,11 @@ class Runner:
     def measure_row(self, row: Row) -> Measurement:
         if row.is_overload:
             return self.measure_overload(row)
-        if not row.bulk_flags:
+        if not row.bulk_flags and not row.bulk_command:
             return self.measure_load(row)[0]
         self.run_load(row, 0.01, "--warm-up 0s --duration 100ms")  # It creates the keys before the bulk load starts.
+        if row.bulk_command:
+            return self.measure_beside_command(row)
         bulk_results: list[Result] = []
         with self.run_bulk_load(row, bulk_results):
             measurement, result = self.measure_load(row)
@@ -127,6 +135,29 @@ class Runner:
         if start < 0:
             measurement.notes.append("INCOMPLETE: the bulk load started late")
         measurement.notes += [f"bulk {note}" for note in list_faults(bulk)]
+        return measurement
+
+    def measure_beside_command(self, row: Row) -> Measurement:
+        failures: list[str] = []
+        stop_event = threading.Event()
+        with tempfile.TemporaryDirectory(dir=self.cluster.work_directory) as directory:
+            Path(directory, "keys.csv").write_text("key,value\n" + "".join(f"card{index},{index}\n" for index in range(IMPORTED_KEY_COUNT)))
+
+            def repeat_command() -> None:
+                os.sched_setaffinity(0, self.generator_cpus[-BULK_CPU_COUNT:])
+                while not stop_event.is_set() and not failures:
+                    command = [self.cluster.server_program, *row.bulk_command.format(time.time_ns()).split(), "--data-dir", str(self.cluster.data_directory)]
+                    if (process := subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)).returncode != 0:
+                        failures.append(f"INCOMPLETE: {process.stderr[-200:]!r}")
+
+            thread = threading.Thread(target=repeat_command)
+            thread.start()
+            try:
+                measurement = self.measure_load(row)[0]
+            finally:
+                stop_event.set()
+                thread.join()
+        measurement.notes += failures
         return measurement
 
     def measure_load(self, row: Row, flags: str = "") -> tuple[Measurement, Result]:
@@ -240,7 +271,7 @@ def main() -> int:
         if not (names := [name for name in measurements if ROWS[name].uses_tls == uses_tls]):
             continue
         with tempfile.TemporaryDirectory(prefix="leasekv-targets-") as directory:
-            cluster = Cluster(system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server, server_cpu_count)
+            cluster = Cluster(system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), os.path.abspath(arguments.server), server_cpu_count)
             try:
                 cluster.start_servers()
                 runner = Runner(cluster, generator_cpus, f"--keys 5000000 --warm-up 2s --duration 5s --read-timeout 2s --write-timeout 2s {arguments.flags}", arguments.capacity)
