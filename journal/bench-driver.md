@@ -60,3 +60,20 @@ those wake-ups and TCP in most of the rest, while the leaders' CPUs were 16% idl
 One connection has at most 4,096 requests in flight and a shard admits 16,384 writes, so the default load never saw a refusal: its
 writes timed out in the generator's backlog. Eight write connections to one shard were not enough either, because the node reads only
 as fast as it works. `--pipeline-depth` with 32 write connections provokes them.
+
+## Ordinary pools
+
+Through the routers, four CPUs sent about 150,000 unpipelined requests a second, and connections were split between reads and writes, which no application does.
+`--pools` bypasses the routers: a request takes an idle connection of a random pool. Busy threads poll, so that a server's `send` wakes nobody.
+
+Against a0636d5d at peak on 32 vCPUs, one run each of 3 s, with 2,000 pools:
+
+| Connections | Generator CPUs | Answered | Lag p99, ms | Read p99 | Steal |
+|---|---|---|---|---|---|
+| 6,000, LIFO; FIFO | 8 | All | 1.2; 2.4 | 14; 13 | 1.5; 1.8 |
+| The same | 12 | All | 1.0; 0.7 | 34; 25 | 0.8; 0.5 |
+| 16,000 with TLS, LIFO; FIFO | 8 | 390,000; 337,000 | Over 1,500 | | 1.8; 1.2 |
+| The same | 12 | 368,000; all | 541; 2.1 | 2,425; 96 | 0.3; 0.1 |
+
+With TLS, 59% of the generator's time was in system calls, a quarter of that waking the servers, and 20% in `crypto/tls`. Its own code took 7%, so only more CPUs help.
+The handshakes left the heap near its next collection, which is the suspected cause of the lag of 541 ms. The generator now collects after it has connected.
