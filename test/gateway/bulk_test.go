@@ -39,4 +39,8 @@ func TestBulkWritesYieldToPaymentsAndKeepTheirOrder(t *testing.T) {
 		require.Greater(t, node.readCounter("bulk_writes"), previousCount)
 	}
 	finishLoad()
+
+	// These exceed the unanswered writes of a paced connection several times.
+	loader := dialServer(t, address)
+	loader.runScript(strings.Repeat(largeWrite+" => OK\n", 16))
 }

@@ -12,11 +12,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 const (
 	// maxUnsentSize bounds the output of a connection to a node. Sending resumes with the next reply.
 	maxUnsentSize = 256 << 10
+	// maxPacedSize bounds the unanswered writes of a paced connection. In a socket they could no longer be cancelled, and would
+	// execute minutes after their client has gone.
+	maxPacedSize = 256 << 10
 	// dialTimeout only ends a dial that the router has abandoned.
 	dialTimeout = routing.DefaultRetryTimeout
 )
@@ -34,6 +38,9 @@ type nodeConnection struct {
 	relay string
 	// isSerial is explained at fullShardMemory.
 	isSerial bool
+	// pacedSizes holds the size of each unanswered write on a paced route, and pacedSize their sum.
+	pacedSizes fifo.Queue[int]
+	pacedSize  int
 	// user is the one that the feed and the audit log attribute the next request to.
 	user string
 }
@@ -141,6 +148,9 @@ func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
 				c.failHandshake(err)
 			}
 		} else if routed, hasResult := c.route.HandleReply(&reply); hasResult {
+			if c.pacedSizes.GetLength() > 0 {
+				c.pacedSize -= c.pacedSizes.Pop()
+			}
 			routed.Payload.recordUncertainty(routed.IsUncertain)
 			routed.Payload.handleReply(c, input[consumed:][:size])
 			if routed.Class.IsWrite() {
@@ -206,6 +216,10 @@ func (c *nodeConnection) SendRequest(routed *routedRequest) {
 	if routed.Class.IsWrite() || r.hasRules || c.user != "" {
 		c.announceUser(r.user)
 	}
+	if c.shard.isPaced {
+		c.pacedSizes.Push(len(r.data))
+		c.pacedSize += len(r.data)
+	}
 	c.socket.Output = append(c.socket.Output, r.data...)
 	c.socket.MarkDirty()
 }
@@ -215,7 +229,9 @@ func (c *nodeConnection) SendCommand(arguments ...string) {
 	c.socket.MarkDirty()
 }
 
-func (c *nodeConnection) CanSend() bool { return c.socket.CountUnsent() < maxUnsentSize }
+func (c *nodeConnection) CanSend() bool {
+	return c.socket.CountUnsent() < maxUnsentSize && c.pacedSize < maxPacedSize
+}
 
 // Close resets the connection. Otherwise the kernel would retransmit its abandoned writes for minutes.
 func (c *nodeConnection) Close() {

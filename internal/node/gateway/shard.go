@@ -20,6 +20,7 @@ type shardRoute struct {
 	router  *router
 	// requiresQuorum is true for the router of the reads after CLIENT LEASE OFF.
 	requiresQuorum bool
+	isPaced        bool
 	// timeoutTime is when a request last failed after a long wait for the shard. Only the main route has it.
 	timeoutTime time.Duration
 	// outageTime is when a router of the shard was last in an outage, or was created, and failureTime when one last had a failed leader.
@@ -44,6 +45,7 @@ func (b *backend) newShardRoutes(shard routing.Shard) shardRoutes {
 		main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), paced: b.newShardRoute(shard, false),
 		scripts: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true),
 	}
+	routes.paced.isPaced = true
 	routes.paced.router.DeclareBulk()
 	routes.main.outageTime = b.coarseTime
 	routes.main.router.UseLinks(b)
