@@ -28,7 +28,7 @@ func eraseStoredSettings(t *testing.T, directory string) {
 	store, err := storage.Open(storage.Options{FS: vfs.OS, Executor: logOnlyExecutor{}, Directory: directory, Identity: storage.Identity{ClusterID: "fixture", Node: 1}})
 	require.NoError(t, err)
 	defer store.Close()
-	contents, err := store.LoadContents(func([]byte) error { return nil })
+	contents, err := store.LoadContents(func([][]byte) error { return nil })
 	require.NoError(t, err)
 	contents.State.History.Settings = raft.FixedSettings{}
 	isWritten := false

@@ -41,6 +41,7 @@ func (n *node) computeMaxReplaySize() int64 {
 // startMemoryMonitor passes the memory limits to the replica. It reads them away from the event loop.
 func (n *node) startMemoryMonitor() error {
 	ctx, cancel := context.WithCancel(context.Background())
+	n.memoryRequests = make(chan struct{}, 1)
 	var group sync.WaitGroup
 	group.Go(func() { n.monitorMemory(ctx) })
 	n.closeFunctions = append(n.closeFunctions, func() error {
@@ -66,7 +67,7 @@ func (n *node) monitorMemory(ctx context.Context) {
 	}
 	for {
 		limits, isCollectionDue := readLimits(), false
-		if n.loop.Call(ctx, func() { isCollectionDue = n.replica.ReclaimMemory(limits) }) != nil {
+		if n.loop.Call(ctx, func() { isCollectionDue = n.replica.IsCollectionDue(limits) }) != nil {
 			return
 		}
 		if isCollectionDue {
@@ -78,8 +79,22 @@ func (n *node) monitorMemory(ctx context.Context) {
 			return
 		}
 		interval := time.Duration(marginSize/maxAllocationRate) * time.Millisecond
-		if !clock.SleepUntilDone(ctx, min(max(interval, minMemorySampleInterval), maxMemorySampleInterval)) {
+		if !clock.SleepUntilDone(ctx, minMemorySampleInterval) {
 			return
 		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.memoryRequests:
+		case <-time.After(min(interval, maxMemorySampleInterval) - minMemorySampleInterval):
+		}
+	}
+}
+
+// requestMemoryLimits ends the sleep of monitorMemory.
+func (n *node) requestMemoryLimits() {
+	select {
+	case n.memoryRequests <- struct{}{}:
+	default:
 	}
 }

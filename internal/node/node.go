@@ -107,7 +107,11 @@ type node struct {
 	replica  *replica.Replica
 	server   *server.NodeServer
 
-	// These are nil without PlacesByRole, and the last two also without a supervisor.
+	restorer restorer
+	// memoryRequests wakes monitorMemory.
+	memoryRequests chan struct{}
+
+	// placer is nil without PlacesByRole, hostCounters without a supervisor, and coalescer without either.
 	placer       *placer
 	hostCounters *affinity.SharedCounters
 	coalescer    *coalescer
@@ -154,7 +158,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.openDocumentHolder, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.startSharedLogClient, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.openDocumentHolder, n.checkFileSystem, n.openIdentityStore, n.joinHostSchedule, n.openStorage, n.startSharedLogClient, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -181,6 +185,7 @@ func (n *node) openStorage() (err error) {
 			Executor:            n.executor,
 			Service:             service,
 			WriteObserver:       n.meter,
+			Runner:              n.restorer.runTasks,
 			MaxReplaySize:       n.computeMaxReplaySize(),
 			Directory:           n.options.DataDirectory,
 			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
@@ -266,6 +271,8 @@ func (n *node) startReplica() error {
 		Network:         n.network,
 		Store:           n.store,
 		Executor:        n.delayLoad(n.executor),
+		Host:            n.restorer.host,
+		Runner:          n.restorer.runTasks,
 		Seed:            rand.Uint64(),
 		Logger:          n.logger,
 		CheckJoin:       n.identity.checkJoin,
@@ -276,6 +283,7 @@ func (n *node) startReplica() error {
 		SharedReads:     n.newSharedReadHost(),
 		Sequencing:      n.newSequencingHost(),
 
+		RequestMemoryLimits:   n.requestMemoryLimits,
 		IsShardCountConfirmed: n.options.IsShardCountConfirmed,
 		RebalanceDelay:        cluster.RebalanceDelay,
 		GetConnectionAge:      n.network.getConnectionAge,
@@ -369,6 +377,7 @@ func (n *node) processIteration() time.Duration {
 		n.replica.SetMachineBusy(n.sharedLog != nil && n.sharedLog.IsMachineBusy())
 	}
 	sleep := min(n.replica.Process(), n.members.processChanges(), n.slotTracker.processChanges(), n.server.Process(), n.network.gossip.Process())
+	n.restorer.updateProcessors(n.replica.IsRestoring())
 	n.loop.MutePassiveConns(n.replica.GetBatchDelay())
 	return sleep
 }

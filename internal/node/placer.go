@@ -41,9 +41,7 @@ func (n *node) startPlacer() error {
 	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(allowedCPUs)
 	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
 	n.placer = p
-	if n.hostCounters, err = affinity.MapInheritedCounters(); err != nil {
-		n.logger.Warn("the node will neither coalesce wake-ups nor stagger its load", "error", err)
-	} else {
+	if n.hostCounters != nil {
 		n.startCoalescer(allowedCPUs.Count())
 	}
 	p.loadCPUs = allowedCPUs

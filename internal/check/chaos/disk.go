@@ -197,7 +197,7 @@ func raiseTerm() faultKind {
 			return err
 		}
 		defer func() { err = errors.Join(err, store.Close()) }()
-		contents, err := store.LoadContents(func([]byte) error { return nil })
+		contents, err := store.LoadContents(func([][]byte) error { return nil })
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ type catchUpCase struct {
 	keyCount, valueSize int
 	linkRate, writeRate float64
 	roundTrip, outage   time.Duration
+	// endsWithSnapshot makes the leader compact its log at the end of the outage.
+	endsWithSnapshot bool
 }
 
 func computeTransferTime(size int, rate float64) time.Duration {
@@ -35,11 +37,16 @@ func (k catchUpCase) computeTimeout() time.Duration {
 func (c *cluster) drawCatchUpCase() catchUpCase {
 	const linkSizePerTimeout = 4 << 20
 	linkRate := linkSizePerTimeout / c.scaleTimeout(1).Seconds()
-	return catchUpCase{
+	k := catchUpCase{
 		keyCount: 40 + c.random.IntN(40), valueSize: 4096,
 		linkRate: linkRate, writeRate: linkRate * drawElement(c.random, 0.2, 0.5, 0.8),
 		roundTrip: c.random.drawUniform(0, c.scaleTimeout(0.005)), outage: c.random.drawUniform(0, c.scaleTimeout(0.4)),
 	}
+	// For an election timeout, the leader keeps the log for a silent follower.
+	if k.endsWithSnapshot = c.random.drawBool(0.3); k.endsWithSnapshot {
+		k.outage = c.scaleTimeout(1.2)
+	}
+	return k
 }
 
 // limitLinks gives each link a delay and a rate. Messages queue behind each other, as on a TCP connection.
@@ -88,8 +95,16 @@ func (c *cluster) beginCatchUp(k catchUpCase) (follower *node, writer *workload)
 	// The second pass writes the keys that were throttled while the admission window opened.
 	c.runFor(2 * computeTransferTime(k.keyCount*k.valueSize, k.writeRate))
 	c.partitionSide([]*node{follower}, k.outage)
-	c.runFor(k.outage)
+	c.runFor(k.outage * 9 / 10)
+	if k.endsWithSnapshot {
+		leader.requestSnapshot()
+	}
+	c.runFor(k.outage - k.outage*9/10)
 	return follower, writer
+}
+
+func (n *node) requestSnapshot() {
+	n.postTask(func() { n.process.replica.RequestSnapshot(n.process.replica.GetStatus().AppliedIndex) })
 }
 
 // checkCatchUp verifies that a follower catches up under continuous writes, on a link that is faster

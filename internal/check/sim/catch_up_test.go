@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -45,8 +46,9 @@ func TestFollowerCatchesUpUnderContinuousWrites(t *testing.T) {
 		expectedSnapshotCount int
 	}{
 		"from the log":              {catchUpCase{keyCount: 500, linkRate: 2e6, writeRate: 1e6, outage: 8 * time.Second}, 0},
-		"from one snapshot":         {catchUpCase{keyCount: 500, linkRate: 8e6, writeRate: 4e6, outage: 6 * time.Second}, 1},
-		"writes at 90% of the link": {catchUpCase{keyCount: 200, linkRate: 2e6, writeRate: 1.8e6, outage: 6 * time.Second}, 1},
+		"from the stored log":       {catchUpCase{keyCount: 500, linkRate: 8e6, writeRate: 4e6, outage: 6 * time.Second}, 0},
+		"from one snapshot":         {catchUpCase{keyCount: 500, linkRate: 8e6, writeRate: 4e6, outage: 12 * time.Second, endsWithSnapshot: true}, 1},
+		"writes at 90% of the link": {catchUpCase{keyCount: 200, linkRate: 2e6, writeRate: 1.8e6, outage: 12 * time.Second, endsWithSnapshot: true}, 1},
 		"highest admitted rate":     {catchUpCase{keyCount: 1500, linkRate: 120e6, writeRate: 50e6, outage: 300 * time.Millisecond}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,7 +69,7 @@ func TestCatchUpOnSlowLinkKeepsLease(t *testing.T) {
 	for name, outage := range map[string]time.Duration{"from the log": 9 * time.Second, "from a snapshot": 15 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runOnLargeShard(t, func(c *cluster) {
-				k := catchUpCase{keyCount: 200, valueSize: 16 << 10, linkRate: 300e3, writeRate: 250e3, roundTrip: testRoundTrip, outage: outage}
+				k := catchUpCase{keyCount: 200, valueSize: 16 << 10, linkRate: 300e3, writeRate: 250e3, roundTrip: testRoundTrip, outage: outage, endsWithSnapshot: name == "from a snapshot"}
 				follower, writer := c.beginCatchUp(k)
 				leader, commitIndex := c.findLeader(), c.getCommitIndex()
 				writer.isStopped = true
@@ -79,4 +81,34 @@ func TestCatchUpOnSlowLinkKeepsLease(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The writes of the outage exceed the data, and leave a tenth of the link for the catch-up.
+func TestShortOutageCostsAtMostOneSnapshot(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		runSeedOnLargeShard(t, seed, func(c *cluster) {
+			c.checkCatchUp(catchUpCase{
+				keyCount: 200, valueSize: 16 << 10, linkRate: 2e6, writeRate: 1.8e6, roundTrip: testRoundTrip, outage: 6 * time.Second,
+			})
+			require.LessOrEqual(t, c.paths[getEventPath(raft.EventSnapshotInstalled)], 1)
+		})
+	}
+}
+
+// compactLeaderLog makes the leader drop its earlier entries from its disk, so that a follower which lacks any needs a snapshot.
+func (c *cluster) compactLeaderLog() {
+	leader := c.findLeader()
+	writeValue := func(size int64) {
+		value := make([]byte, size)
+		copy(value, strconv.Itoa(len(c.writes)))
+		c.sendWrite(&writeAttempt{write: c.registerWrite(newSetCommand("bulk-0", value)), node: leader})
+		c.runFor(c.scaleTimeout(0.03))
+	}
+	for range 3 {
+		writeValue(c.settings.SegmentSize)
+	}
+	writeValue(16)
+	leader.requestSnapshot()
+	c.runFor(c.scaleTimeout(0.05))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
@@ -64,25 +65,51 @@ func (d *divergence) divergeAtNextWrite(target *node) {
 	d.sendToLeader(command)
 }
 
+// divergeWhileThirdVoterIsBehind returns the node that differs from the only other current voter, shortly before the third returns.
+func (d *divergence) divergeWhileThirdVoterIsBehind(isLeaderDiverged, needsSnapshot bool) (target *node) {
+	target, third := d.followers[0], d.followers[1]
+	if isLeaderDiverged {
+		target = d.leader
+	}
+	third.endProcess(exitKill, d.scaleTimeout(1.4))
+	endTime := d.now + d.scaleTimeout(1.2)
+	d.scheduleWrites(10, d.scaleTimeout(0.1))
+	d.runFor(d.scaleTimeout(1))
+	if needsSnapshot {
+		d.compactLeaderLog()
+	}
+	d.runFor(endTime - d.now)
+	d.divergeAtNextWrite(target)
+	d.runWhileCorrupted(d.scaleTimeout(0.1), nil)
+	return target
+}
+
+func configureShortLog(s *settings) {
+	s.NodeCount, s.RetainedLogSize, s.SnapshotLogSize, s.SegmentSize, s.MinStoredLogSize = 3, 1, 1<<30, 2*vfs.BlockSize, 0
+}
+
 // The third voter needs a snapshot, so its hash would only repeat the leader's.
 func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T) {
 	t.Parallel()
 	for _, isLeaderDiverged := range []bool{false, true} {
-		runDivergence(t, func(s *settings) { s.NodeCount, s.RetainedLogSize, s.SnapshotLogSize = 3, 1, 1<<30 }, func(d *divergence) {
-			target, third := d.followers[0], d.followers[1]
-			if isLeaderDiverged {
-				target = d.leader
-			}
-			third.endProcess(exitKill, d.scaleTimeout(1.4))
-			d.scheduleWrites(10, d.scaleTimeout(0.1))
-			d.runFor(d.scaleTimeout(1.2))
-			d.divergeAtNextWrite(target)
-			d.runWhileCorrupted(d.scaleTimeout(0.1), nil)
+		runDivergence(t, configureShortLog, func(d *divergence) {
+			target := d.divergeWhileThirdVoterIsBehind(isLeaderDiverged, true)
 			process := target.process
 			require.False(t, d.runWhileCorrupted(d.scaleTimeout(2), func() bool {
 				return target.process != process || d.leader.process.replica.GetStatus().LeaseRemaining > 0
 			}))
 			require.True(t, d.lacksMajorityOfHashes())
+		})
+	}
+}
+
+func TestVoterThatCatchesUpFromTheStoredLogOutvotesTheDivergedNode(t *testing.T) {
+	t.Parallel()
+	for _, isLeaderDiverged := range []bool{false, true} {
+		runDivergence(t, configureShortLog, func(d *divergence) {
+			target := d.divergeWhileThirdVoterIsBehind(isLeaderDiverged, false)
+			process := target.process
+			require.True(t, d.runWhileCorrupted(d.scaleTimeout(2), func() bool { return target.process != process }))
 		})
 	}
 }

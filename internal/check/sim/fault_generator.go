@@ -30,6 +30,7 @@ var faults = []fault{
 	{"held-pipelines", 1, (*faultGenerator).holdPipelines},
 	{"delayed-read-confirmation", 1, (*faultGenerator).delayReadConfirmation},
 	{"memory-exhaustion", 2, (*faultGenerator).exhaustMemory},
+	{"memory-for-one-copy", 3, (*faultGenerator).leaveMemoryForOneCopy},
 	{"shorter-retention", 2, (*faultGenerator).shortenRetention},
 	{"loop-lag", 2, (*faultGenerator).lagEventLoop},
 	{"slow-machine", 2, (*faultGenerator).slowDownMachine},
@@ -61,6 +62,7 @@ var faults = []fault{
 	{"bit-flip-in-entry", 2, (*faultGenerator).corruptEntry},
 
 	{"disk-stall", 3, (*faultGenerator).stallDisk},
+	{"busy-host", 1, (*faultGenerator).occupyHost},
 	{"slow-snapshot-install", 2, (*faultGenerator).delaySnapshotInstall},
 	{"crash-at-disk-operation", 4, (*faultGenerator).crashAtOperation},
 	{"disk-error", 2, (*faultGenerator).failDiskOperation},

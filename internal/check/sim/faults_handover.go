@@ -41,14 +41,14 @@ func (i *faultGenerator) transferDuringDiskStall(target *node, duration time.Dur
 		}
 	}
 	// A leader with a stalled disk may hand over without proof from a follower that waits for that disk.
-	needsSnapshot := func(n *node) bool { return p.replica.NeedsSnapshot(n.id) }
+	isBehindLog := func(n *node) bool { return p.replica.IsBehindLog(n.id) }
 	i.runUntil(duration, func() bool {
 		if leader.process != p {
 			return true
 		}
 		now, remaining := leader.clock.Now(), p.replica.GetStatus().LeaseRemaining
 		leaseEnd = clock.Reading{Raw: now.Raw.Add(remaining), Boot: now.Boot.Add(remaining)}
-		return isRequested && (!isChecked || !p.replica.IsTransferring() || slices.ContainsFunc(i.nodes, needsSnapshot))
+		return isRequested && (!isChecked || !p.replica.IsTransferring() || slices.ContainsFunc(i.nodes, isBehindLog))
 	})
 	i.onEvent = nil
 	return isChecked

@@ -213,20 +213,6 @@ func TestKnownIssueDirectoryOfACloneStopsItsShard(t *testing.T) {
 	}}.findViolation())
 }
 
-// journal/bugs/outdated-snapshot-transfer.md
-func TestKnownIssueShortOutageCostsTwoSnapshots(t *testing.T) {
-	t.Parallel()
-	const seedCount = 20
-	snapshotCount := 0
-	for seed := uint64(0); seed < seedCount && snapshotCount < 2; seed++ {
-		runSeedOnLargeShard(t, seed, func(c *cluster) {
-			c.checkCatchUp(catchUpCase{keyCount: 200, valueSize: 16 << 10, linkRate: 2e6, writeRate: 1.8e6, roundTrip: testRoundTrip, outage: 6 * time.Second})
-			snapshotCount = c.paths[getEventPath(raft.EventSnapshotInstalled)]
-		})
-	}
-	require.Equal(t, 2, snapshotCount)
-}
-
 // journal/adaptive-promise.md
 func TestKnownIssueOnsetOfLagInterruptsTheLeaseOfTheFastProfile(t *testing.T) {
 	t.Parallel()

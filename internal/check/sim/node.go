@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -31,6 +32,7 @@ type node struct {
 	timing  raft.Timing
 	clock   nodeClock
 	disk    *vfs.Memory
+	host    *schedule.Host
 	// services holds the running processes of the machine service, oldest first.
 	services      []*serviceProcess
 	retainedLogs  []*retainedLog
@@ -208,6 +210,7 @@ func (n *node) startProcess() {
 		CheckDirectory: n.checkDirectory, LoadLogEnd: n.loadLogEnd, IsLogEndKept: n.isLogEndKept, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
 		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()), MaxReplaySize: 2 * int64(c.settings.RetainedLogSize),
+		MinStoredLogSize: c.settings.MinStoredLogSize,
 	}))
 	if errors.Is(err, storage.ErrNothingToRecover) {
 		n.endProcess(exitKill, c.scaleTimeout(0.2))
@@ -230,6 +233,7 @@ func (n *node) startProcess() {
 		OnApply: func(entry *raft.Entry) { c.checkApplied(n, entry) },
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
 
+		Host:              n.getHost(),
 		CheckJoin:         n.checkJoin,
 		SharedReads:       p.newSharedReadHost(),
 		OnRouteChange:     p.handleRouteChange,
@@ -252,6 +256,7 @@ func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	for _, peer := range c.nodes {
 		n.lastGenerations[peer.id] = n.getRecordedGeneration(peer.id)
 	}
+	n.host = nil
 	n.process, n.startTime, n.hasDiskFault = nil, min(never, c.now+downtime), false
 	if p != nil {
 		p.interruptWrite()
@@ -280,6 +285,11 @@ func (n *node) exitOnDiskFault(err error) {
 	c := n.cluster
 	if n.hasOlderBuild && errors.Is(err, raft.ErrFeatureVersion) {
 		n.upgradeBuild()
+		return
+	}
+	if errors.Is(err, replica.ErrStateDropped) {
+		c.countPath(pathDroppedStateReloaded)
+		n.endProcess(exitKill, 0)
 		return
 	}
 	if !n.hasDiskFault {

@@ -1,6 +1,9 @@
 package sim
 
-import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
 
 // Path names a branch of the system, or a fault, whose occurrences the simulator counts.
 type Path string
@@ -64,7 +67,7 @@ func listRequiredPaths() []Path {
 		raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryStarted, raft.EventAcknowledgedEntriesLost,
 		raft.EventFeatureVersionRaised, raft.EventUpgradeRequired, raft.EventDirectorySuperseded, raft.EventDirectoryRefused,
 		raft.EventRecoveryRequested, raft.EventRecoveryFinished, raft.EventMembershipChanged, raft.EventDriftExceeded,
-		raft.EventEntriesRelayed, raft.EventConfirmedByPeers,
+		raft.EventEntriesRelayed, raft.EventConfirmedByPeers, replica.EventStoredLogRead, replica.EventStateDropped,
 	} {
 		paths = append(paths, getEventPath(kind))
 	}

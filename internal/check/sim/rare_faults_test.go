@@ -20,6 +20,12 @@ type rareFault struct {
 
 // rareFaults is indexed by the planted defect that the fault must expose.
 var rareFaults = map[string]rareFault{
+	"dropped-state-used": {1, func(i *faultGenerator) {
+		for range 3 {
+			i.leaveMemoryForOneCopy(i.listOtherNodes(i.findLeader())[0], i.scaleTimeout(2))
+			i.checkConvergence()
+		}
+	}},
 	"named-log-released":   {1, (*faultGenerator).crashAfterServiceRestart},
 	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
 	"permit-reading-stale": {1, (*faultGenerator).pauseLeaderAfterClockReadings},

@@ -13,6 +13,7 @@ import (
 var clusterCommands = map[string]func(*script, arguments){
 	"create":     (*script).prepareData,
 	"advance":    (*script).advanceTime,
+	"compact":    func(s *script, _ arguments) { s.compactLeaderLog() },
 	"wait-lease": (*script).waitForLease,
 	"lease":      (*script).printLeaseholder,
 	"campaigns":  (*script).printCampaignCount,

@@ -22,6 +22,7 @@ import (
 // nodeCommands are the script commands that begin with a list of nodes, and run once for each.
 var nodeCommands = map[string]func(*script, *node, arguments){
 	"status":         (*script).printStatus,
+	"snapshot":       func(_ *script, n *node, _ arguments) { n.requestSnapshot() },
 	"wait-heartbeat": (*script).waitForHeartbeat,
 	"wait-event":     (*script).waitForEvent,
 

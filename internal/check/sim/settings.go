@@ -31,7 +31,7 @@ type settings struct {
 	// These sizes are small, so that compaction and snapshot transfer happen constantly.
 	SegmentSize, SnapshotLogSize       int64
 	RetainedLogSize, SnapshotChunkSize int
-	FeedCapacity                       int64
+	FeedCapacity, MinStoredLogSize     int64
 
 	ChangesMembership bool
 	// RequiresClientLease adds clients that time the lease, and freezes beyond max_clock_pause.
@@ -61,6 +61,7 @@ func drawSettings(seed uint64) settings {
 
 		RequiresClientLease: random.drawBool(0.15),
 		FeedCapacity:        drawElement[int64](random, 6<<10, 16<<10),
+		MinStoredLogSize:    drawElement[int64](random, 0, 0, 64) * vfs.BlockSize,
 	}
 	if seed >= FirstAdaptiveSeed {
 		drawn.enableAdaptivePromise()

@@ -42,6 +42,10 @@ func runWithOutdatedMinority(t *testing.T, timing raft.Timing, dataSize int, che
 		c.partitionSide(c.nodes[3:], never)
 		c.runFor(c.scaleTimeout(2))
 		c.storeFullSnapshot(catchUpCase{keyCount: dataSize / valueSize, valueSize: valueSize, writeRate: 8e6})
+		for _, holder := range c.nodes[1:3] {
+			holder.requestSnapshot()
+		}
+		c.runFor(time.Second)
 		check(c)
 	}))
 }
@@ -136,20 +140,19 @@ func loseLeaderUnderLag(c *cluster) {
 	c.lagAllNodes(reportedLoopLag)
 }
 
-func TestSnapshotForATakeoverIsWrittenDuringTheElection(t *testing.T) {
+func TestTakeoverSendsTheStoredSnapshotAndLog(t *testing.T) {
 	t.Parallel()
-	for _, needsSnapshot := range []bool{true, false} {
+	for _, isOutdated := range []bool{true, false} {
 		runWithOutdatedMinority(t, raft.NewDefaultTiming(), 2<<20, func(c *cluster) {
-			if !needsSnapshot {
+			if !isOutdated {
 				c.checkConvergence()
 				c.runFor(c.scaleTimeout(2))
 			}
 			loseLeaderUnderLag(c)
-			deadline, path := c.now+c.scaleTimeout(2), getEventPath(raft.EventSnapshotTaken)
+			path := getEventPath(raft.EventSnapshotTaken)
 			previousCount := c.paths[path]
-			require.True(t, c.runUntil(deadline-c.now, func() bool { return c.findLeader() != nil }), c.describeNodes())
-			require.Equal(t, needsSnapshot, c.paths[path] > previousCount, "a snapshot preceded the election")
-			c.requireService(t, deadline-c.now)
+			c.requireService(t, c.scaleTimeout(2))
+			require.Equal(t, previousCount, c.paths[path], "snapshots that were written")
 		})
 	}
 }

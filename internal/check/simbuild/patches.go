@@ -31,6 +31,7 @@ var standardPatches = []patch{
 	{"runtime/proc.go", `\tnewg.parentGoid = callergp.goid`, "$0\nif newg.simulatedProcess = creatingProcess; creatingProcess == nil { newg.simulatedProcess = callergp.simulatedProcess }"},
 	prependBody("runtime/proc.go", "(LockOSThread|UnlockOSThread)", "if true { return }"),
 	prependBody("runtime/debug.go", "(GOMAXPROCS|NumCPU)", inProcess+"{ return p.CPUCount }"),
+	prependBody("runtime/debug.go", "SetDefaultGOMAXPROCS", "if true { return }"),
 	{"runtime/proc.go", `newg = malg\(stackMin\)`, "newg = malg(simulatedStackSize)"},
 	{"runtime/stack.go", `var startingStackSize uint32 = .*`, "var startingStackSize uint32 = simulatedStackSize"},
 	prependBody("runtime/stack.go", "(gcComputeStartingStackSize|shrinkstack)", "if true { return }"),

@@ -20,6 +20,7 @@ func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) error 
 		for len(commands) < len(buffer) && reader.Len() > 0 {
 			commands = append(commands, batchCommand{encoded: reader.ReadBytes()})
 		}
+		s.commandCount += len(commands)
 		s.prepareCommands(commands)
 		for i := range commands {
 			if err := s.applyElement(&commands[i], result, onResult); err != nil {

@@ -55,6 +55,8 @@ type cellStore struct {
 	arrays      []cellArray // by size class, up to the largest that was used
 	cellCount   int
 	memoryUsage int64
+	// changeCount is the number of cells that were stored or released since State.resetApplyCost.
+	changeCount int64
 }
 
 // getCell returns the memory of a cell, valid until the next allocation or release. It returns nil for a
@@ -73,25 +75,29 @@ func (s *cellStore) getLastCell(class int) reference {
 	return newCellReference(class, s.arrays[class].cellCount-1)
 }
 
-func (s *cellStore) allocateCell(class int) reference {
+func (s *cellStore) allocateCell(class int) reference { return s.allocateCells(class, 1) }
+
+// allocateCells returns the first of count consecutive cells.
+func (s *cellStore) allocateCells(class, count int) reference {
 	for len(s.arrays) <= class {
 		s.arrays = append(s.arrays, cellArray{})
 	}
 	array := &s.arrays[class]
-	if array.cellCount == maxCellCount {
-		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount, cellSizes[class]))
+	if array.cellCount+count > maxCellCount {
+		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount+count, cellSizes[class]))
 	}
-	array.cellCount++
-	s.cellCount++
+	array.cellCount += count
+	s.cellCount += count
 	array.memory.growMemory(array.cellCount * cellSizes[class])
-	s.memoryUsage += int64(cellSizes[class])
-	return s.getLastCell(class)
+	s.memoryUsage += int64(count * cellSizes[class])
+	return newCellReference(class, array.cellCount-count)
 }
 
 func (s *cellStore) releaseLastCell(class int) {
 	array := &s.arrays[class]
 	array.cellCount--
 	s.cellCount--
+	s.changeCount++
 	array.memory.shrinkMemory(array.cellCount * cellSizes[class])
 	s.memoryUsage -= int64(cellSizes[class])
 }

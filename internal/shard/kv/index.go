@@ -69,8 +69,7 @@ type hashIndex struct {
 	// directoryWindow holds directory if it is large enough. It is nil unless the table is shared.
 	directoryWindow []segmentPointer
 
-	// While isDeferring, inserted entries are only appended to deferred (index_build.go).
-	isDeferring   bool
+	// deferred holds the entries of a snapshot until they are indexed (index_build.go).
 	deferred      region
 	deferredCount int
 }
@@ -133,10 +132,6 @@ func (x *hashIndex) findReferences(hash keyHash) iter.Seq[reference] {
 }
 
 func (x *hashIndex) insertEntry(entry indexEntry) {
-	if x.isDeferring {
-		x.appendDeferredEntry(entry)
-		return
-	}
 	if x.directory == nil {
 		x.directory, x.entryCounts = x.allocateDirectory(1), []uint16{0}
 		x.segmentSize.setValue(minSegmentSize)

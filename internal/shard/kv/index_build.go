@@ -2,17 +2,24 @@ package kv
 
 import (
 	"errors"
+	"slices"
 	"unsafe"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 )
 
-// deferEntries makes the empty index x collect entries without indexing them, until buildSegments.
-// That avoids a cache miss for each entry, and all splits (journal/key-table.md).
-func (x *hashIndex) deferEntries() { x.isDeferring = true }
+// One task of buildSegments partitions about entriesPerTask entries, or sorts segmentsPerTask segments.
+const (
+	entriesPerTask  = 1 << 19
+	segmentsPerTask = 64
+)
 
-func (x *hashIndex) appendDeferredEntry(entry indexEntry) {
-	x.deferredCount++
+// reserveDeferredEntries adds count entries to x.deferred, which the caller fills, and returns the position of the first.
+// Indexing them only in buildSegments avoids a cache miss for each, and all splits (journal/key-table.md).
+func (x *hashIndex) reserveDeferredEntries(count int) (first int) {
+	x.deferredCount += count
 	x.deferred.growMemory(x.deferredCount * entrySize)
-	viewEntries(&x.deferred)[x.deferredCount-1] = entry
+	return x.deferredCount - count
 }
 
 // estimateBuiltSize returns about the value of getMemoryUsage after buildSegments.
@@ -45,34 +52,42 @@ func viewEntries(memory *region) []indexEntry {
 	return unsafe.Slice((*indexEntry)(unsafe.Pointer(unsafe.SliceData(memory.data))), len(memory.data)/entrySize)
 }
 
-// buildSegments indexes the deferred entries. It calls isDuplicate for references with equal
-// hashes, and stops as soon as that holds.
-func (x *hashIndex) buildSegments(isDuplicate func(first, second reference) bool) (hasDuplicate bool) {
+// buildSegments indexes the deferred entries of the empty index x. It calls isDuplicate, also concurrently, for
+// references with equal hashes, and returns one for which that holds.
+func (x *hashIndex) buildSegments(runner parallel.Runner, isDuplicate func(first, second reference) bool) (duplicate reference, found bool) {
 	deferred := x.deferred
 	defer deferred.freeMemory()
 	entries := viewEntries(&deferred)[:x.deferredCount]
 	*x = hashIndex{memory: x.memory, directoryWindow: x.directoryWindow}
 	if len(entries) > computeEntryLimit(maxSegmentSize) {
-		entries = x.partitionEntries(entries)
-		for number := range x.entryCounts {
-			var buffer [maxSegmentSize]indexEntry
-			sorted := x.takeSortedEntries(number, &buffer)
-			if containsDuplicate(sorted, isDuplicate) {
-				return true
-			}
-			// This stays within the deferred array, because each entry came from there.
-			entries = append(entries, x.fillSegment(newSegmentPointer(number, x.depth.value), sorted)...)
-		}
+		entries = slices.Concat(x.partitionEntries(runner, entries), x.sortSegments(runner, isDuplicate))
 	}
 	for _, entry := range entries {
 		for other := range x.findReferences(entry.getHash()) {
 			if isDuplicate(other, entry.getReference()) {
-				return true
+				return other, true
 			}
 		}
 		x.insertEntry(entry)
 	}
-	return false
+	return 0, false
+}
+
+// sortSegments moves the entries that partitionEntries has stored to their positions. It returns those that found no
+// space, and all of a segment with a duplicate.
+func (x *hashIndex) sortSegments(runner parallel.Runner, isDuplicate func(first, second reference) bool) []indexEntry {
+	remaining := make([][]indexEntry, roundUp(len(x.entryCounts), segmentsPerTask)/segmentsPerTask)
+	runner.RunTasks(len(remaining), func(task int) {
+		var buffer [maxSegmentSize]indexEntry
+		for number := task * segmentsPerTask; number < min((task+1)*segmentsPerTask, len(x.entryCounts)); number++ {
+			sorted := x.takeSortedEntries(number, &buffer)
+			if !containsDuplicate(sorted, isDuplicate) {
+				sorted = x.fillSegment(newSegmentPointer(number, x.depth.value), sorted)
+			}
+			remaining[task] = append(remaining[task], sorted...)
+		}
+	})
+	return slices.Concat(remaining...)
 }
 
 // takeSortedEntries empties a segment that partitionEntries has filled, and returns its entries in
@@ -132,8 +147,8 @@ func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (re
 }
 
 // partitionEntries gives the empty index x enough segments for entries, and copies each entry to
-// the start of its segment, unsorted. It returns those that found no space, in the memory of entries.
-func (x *hashIndex) partitionEntries(entries []indexEntry) (remaining []indexEntry) {
+// the start of its segment, unsorted. It returns those that found no space.
+func (x *hashIndex) partitionEntries(runner parallel.Runner, entries []indexEntry) []indexEntry {
 	for len(entries)>>x.depth.value > computeEntryLimit(maxSegmentSize) {
 		x.depth.setValue(x.depth.value + 1)
 	}
@@ -143,15 +158,36 @@ func (x *hashIndex) partitionEntries(entries []indexEntry) (remaining []indexEnt
 		x.directory[number] = newSegmentPointer(number, x.depth.value)
 	}
 	x.growMemory()
-	remaining = entries[:0]
-	for _, entry := range entries {
-		number := int(entry.getHash() >> (hashBits - x.depth.value))
-		if count := &x.entryCounts[number]; *count < maxSegmentSize {
-			x.entries[number*maxSegmentSize+int(*count)] = entry
-			*count++
-		} else {
-			remaining = append(remaining, entry)
+	parts, shift := slices.Collect(slices.Chunk(entries, entriesPerTask)), hashBits-x.depth.value
+	// positions holds, for each part and segment, first the number of its entries and then the position of the next.
+	positions := make([][]int32, len(parts))
+	runner.RunTasks(len(parts), func(task int) {
+		size := int(x.getMemoryUsage()) / len(parts)
+		x.memory.populateRange(task*size, size)
+		positions[task] = make([]int32, len(x.entryCounts))
+		for _, entry := range parts[task] {
+			positions[task][entry.getHash()>>shift]++
 		}
+	})
+	for number := range x.entryCounts {
+		var total int32
+		for _, counts := range positions {
+			counts[number], total = total, total+counts[number]
+		}
+		x.entryCounts[number] = uint16(min(total, maxSegmentSize))
 	}
-	return remaining
+	runner.RunTasks(len(parts), func(task int) {
+		remaining := parts[task][:0]
+		for _, entry := range parts[task] {
+			number := int(entry.getHash() >> shift)
+			if position := &positions[task][number]; *position < maxSegmentSize {
+				x.entries[number*maxSegmentSize+int(*position)] = entry
+				*position++
+			} else {
+				remaining = append(remaining, entry)
+			}
+		}
+		parts[task] = remaining
+	})
+	return slices.Concat(parts...)
 }

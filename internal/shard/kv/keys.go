@@ -125,6 +125,7 @@ func (t *keyTable) addCell(hash keyHash, class int) reference {
 
 // storeRecord fills a new or retired cell.
 func (t *keyTable) storeRecord(cell reference, record *keyRecord) {
+	t.cells.changeCount++
 	summary := summarizeRecord(record)
 	record.writeCell(t.cells.getCell(cell), summary.hash)
 	t.checksumUsage += record.computeChecksumUsage(cell)

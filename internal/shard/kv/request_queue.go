@@ -71,12 +71,11 @@ func (q *requestQueue) getLastExpiry() raft.LogTime {
 	return 0
 }
 
-// extendLiveRange records a request of size bytes at the end. expiry must be at least getLastExpiry.
-func (q *requestQueue) extendLiveRange(size int, expiry raft.LogTime, change totals) {
+// extendLiveRange adds the requests up to the end, whose sum is change. expiry must be at least getLastExpiry.
+func (q *requestQueue) extendLiveRange(expiry raft.LogTime, change totals) {
 	if len(q.live.cohorts) == 0 || q.getLastExpiry() < expiry {
 		q.live.cohorts = append(q.live.cohorts, cohort{expiry: expiry})
 	}
-	q.end.setValue(q.end.value.advanceOffset(size))
 	last := &q.live.cohorts[len(q.live.cohorts)-1]
 	last.end = q.end.value
 	last.addTotals(change)

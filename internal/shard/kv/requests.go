@@ -91,6 +91,14 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 		t.isCorrupt = true
 		return
 	}
+	hash := xxhash.Sum64(encoded)
+	t.index.insertEntry(t.writeRequest(t.reserveRequest(queue, len(encoded)), encoded, hash))
+	t.hasGenerations = t.hasGenerations || hasGeneration(encoded)
+	t.extendLiveRange(queue, expiry, summarizeRequest(hash, expiry))
+}
+
+// reserveRequest allocates the memory for a request of size bytes at the end of queue. extendLiveRange must follow.
+func (t *requestTable) reserveRequest(queue *requestQueue, size int) reference {
 	start := int(queue.end.value % requestBlockSize)
 	if start == 0 {
 		t.addBlock(queue)
@@ -98,24 +106,35 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	target := queue.getReference(queue.end.value)
 	memory := &t.blocks[target/requestBlockSize].memory
 	if queue.end.value < requestBlockSize {
-		memory.growMemory(start + len(encoded) + checksumSize)
+		memory.growMemory(start + size + checksumSize)
 	} else {
 		memory.growMemory(requestBlockSize)
 	}
-	copy(memory.data[start:], encoded)
-	putChecksum(memory.data[start+len(encoded):], xxhash.Sum64(encoded))
+	queue.end.setValue(queue.end.value.advanceOffset(size))
 	t.checksumUsage += checksumSize
-	t.hasGenerations = t.hasGenerations || hasGeneration(encoded)
-	t.index.insertEntry(newIndexEntry(t.computeHash(requestDigest(encoded)), target))
+	return target
+}
 
-	change := totals{count: 1, hash: computeRequestHash(encoded, expiry)}
-	queue.extendLiveRange(len(encoded), expiry, change)
+// writeRequest stores encoded and its hash at a result of reserveRequest, and returns its index entry.
+func (t *requestTable) writeRequest(target reference, encoded []byte, hash uint64) indexEntry {
+	memory := t.getMemoryAt(target)
+	putChecksum(memory[copy(memory, encoded):], hash)
+	return newIndexEntry(t.computeHash(requestDigest(encoded)), target)
+}
+
+// extendLiveRange records the requests that were reserved since the last call, whose sum is change.
+func (t *requestTable) extendLiveRange(queue *requestQueue, expiry raft.LogTime, change totals) {
+	queue.extendLiveRange(expiry, change)
 	t.live.addTotals(change)
 }
 
-// computeRequestHash uses an odd factor, which makes the hash depend on expiry and loses none of its bits.
 func computeRequestHash(encoded []byte, expiry raft.LogTime) uint64 {
-	return xxhash.Sum64(encoded) * (2*uint64(expiry) + 1)
+	return summarizeRequest(xxhash.Sum64(encoded), expiry).hash
+}
+
+// summarizeRequest takes the hash of an encoding. Its odd factor makes that depend on expiry, and loses none of its bits.
+func summarizeRequest(hash uint64, expiry raft.LogTime) totals {
+	return totals{count: 1, hash: hash * (2*uint64(expiry) + 1)}
 }
 
 // selectQueue returns the queue whose last expiry time is closest to expiry without exceeding it,

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 )
 
 // DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.
@@ -33,13 +34,7 @@ func decodeChunk(chunk []byte, visit func(*Record) error) error {
 		record = Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
 		count := readElement(&reader, chunk[len(chunk)-reader.Len():], &record)
 		for range count {
-			if record.Kind == RecordRequest {
-				if record.stored.encoded = record.request.decodeRequest(chunk[len(chunk)-reader.Len():]); record.stored.encoded == nil {
-					reader.Fail("request record is truncated or has an oversized varint")
-				}
-				reader.ReadFixed(len(record.stored.encoded))
-			}
-			if reader.Err() != nil {
+			if record.Kind == RecordRequest && !record.readRequest(&reader, chunk) || reader.Err() != nil {
 				break
 			}
 			if err := visit(&record); err != nil {
@@ -48,6 +43,15 @@ func decodeChunk(chunk []byte, visit func(*Record) error) error {
 		}
 	}
 	return reader.Err()
+}
+
+// readRequest reads the next request of an element of chunk, and reports whether it is valid.
+func (r *Record) readRequest(reader *wire.Reader, chunk []byte) (isValid bool) {
+	if r.stored.encoded = r.request.decodeRequest(chunk[len(chunk)-reader.Len():]); r.stored.encoded == nil {
+		reader.Fail("request record is truncated or has an oversized varint")
+	}
+	reader.ReadFixed(len(r.stored.encoded))
+	return reader.Err() == nil
 }
 
 // readElement reads an element, except its requests, and returns the number of its records.
@@ -88,33 +92,28 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 	return 1
 }
 
-// RestoreChunk adds the next chunk of a snapshot to a new State. With the last chunk it builds the
-// indexes and verifies the state hash. Until then, and after an error, s answers no lookup.
-func (s *State) RestoreChunk(chunk []byte) error {
-	return decodeChunk(chunk, s.restoreRecord)
+// checkRecordOrder must precede the restore of each run of records.
+func (s *State) checkRecordOrder(kind RecordKind) error {
+	previous := s.lastRestored
+	if (kind == RecordHeader) != (previous == 0) || previous == RecordTrailer {
+		return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, kind, previous)
+	}
+	s.lastRestored = kind
+	return nil
 }
 
+// restoreRecord takes the elements that are neither in a table nor requests (restore_chunks.go).
 func (s *State) restoreRecord(record *Record) error {
-	previous := s.lastRestored
-	if (record.Kind == RecordHeader) != (previous == 0) || previous == RecordTrailer {
-		return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, record.Kind, previous)
-	}
-	s.lastRestored = record.Kind
 	switch record.Kind {
 	case RecordHeader:
 		s.AdvanceTime(record.Time)
 		s.observeGeneration(record.lastGeneration)
 		s.clock = commitClock{newMirrored(record.Timestamp), newMirrored(record.limitOffset)}
-		for _, table := range s.listTables() {
-			table.index.deferEntries()
-		}
-		s.requests.index.deferEntries()
 	case RecordTrailer:
 		if record.hash != s.GetHash() {
 			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
 		}
 		s.feedParser = frameParser{}
-		return s.buildIndexes()
 	case recordChangeLog:
 		s.changes = *record.changes
 	case recordSlots:
@@ -125,15 +124,6 @@ func (s *State) restoreRecord(record *Record) error {
 		s.restoreFeedHeader(record.feedHeader)
 	case recordFeedData:
 		return s.feedParser.parseFrames(record.Value, func(encoded []byte, _ uint64) { s.feed.ring.appendRecord(encoded) })
-	case RecordKey, RecordHolds, RecordPayment, recordExpiredKey:
-		table := s.getTable(record.Kind)
-		table.storeRecord(table.addCell(table.seed.computeHash(record.stored.key), record.stored.findCellClass()), &record.stored)
-		s.holds.holdCount += record.holdCount
-		if !s.hasExtendedRecords() && record.stored.descriptor != 0 && hasExtendedAttributes(record.stored.getAttributes()) {
-			s.keys.hasUndeclaredAttributes = true
-		}
-	case RecordRequest:
-		s.addLiveRequest(record)
 	}
 	return nil
 }
@@ -152,29 +142,27 @@ func (s *State) addLiveRequest(record *Record) {
 	}
 }
 
-func (s *State) buildIndexes() error {
+func (s *State) buildIndexes(runner parallel.Runner) error {
 	if s.estimateIndexGrowth() > s.maxIndexGrowth {
 		return ErrIndexTooLarge
 	}
 	for index, table := range s.listTables() {
-		var first, second keyRecord
-		if table.index.buildSegments(func(firstCell, secondCell reference) bool {
-			table.readRecord(firstCell, &first)
-			table.readRecord(secondCell, &second)
-			return bytes.Equal(first.key, second.key)
-		}) {
-			duplicate, reader := Record{Kind: tableKinds[index]}, wire.NewReader(first.encoded)
-			duplicate.readTableRecord(&reader, first.encoded)
+		readRecord := func(cell reference) (record keyRecord) {
+			table.readRecord(cell, &record)
+			return record
+		}
+		if cell, found := table.index.buildSegments(runner, func(first, second reference) bool { return bytes.Equal(readRecord(first).key, readRecord(second).key) }); found {
+			encoded := readRecord(cell).encoded
+			duplicate, reader := Record{Kind: tableKinds[index]}, wire.NewReader(encoded)
+			duplicate.readTableRecord(&reader, encoded)
 			return describeDuplicate("key", duplicate.GetSlot())
 		}
 	}
-	var stored request
-	found := s.requests.index.buildSegments(func(firstRequest, secondRequest reference) bool {
-		stored, _ = s.requests.readAt(firstRequest)
-		other, _ := s.requests.readAt(secondRequest)
-		return stored.digest == other.digest && !defect.NoDeduplication
+	target, found := s.requests.index.buildSegments(runner, func(first, second reference) bool {
+		return requestDigest(s.requests.getMemoryAt(first)) == requestDigest(s.requests.getMemoryAt(second)) && !defect.NoDeduplication
 	})
 	if found {
+		stored, _ := s.requests.readAt(target)
 		return describeDuplicate("request ID", int(stored.slot))
 	}
 	return nil

@@ -44,7 +44,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 			table.snapshot.ranges[class].end = array.cellCount
 		}
 	}
-	s.copiedSize, s.changedIDCount = 0, 0
+	s.resetApplyCost()
 	snapshot.requests.pinQueues()
 	return snapshot
 }

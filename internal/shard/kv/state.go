@@ -47,10 +47,12 @@ type State struct {
 	conflictCount int
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored   RecordKind
+	scannedChunks  []scannedChunk
 	feedParser     frameParser
 	maxIndexGrowth int64
 	copiedSize     int
 	changedIDCount int64
+	commandCount   int
 	observer       TransactionObserver
 
 	// These are reused by each ApplyCommand.

@@ -2,52 +2,37 @@ package raft
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 const (
-	// For a follower that is catching up, a leader keeps catchUpRetentionFactor times the usual size of
-	// the log or, if more, snapshotRetentionFactor times the size of its snapshot. While the disk and the link are
-	// faster than the writes, the log grows by less than the snapshot's size during each of its creation
-	// and its transfer, and the backlog shrinks afterwards. So one snapshot suffices.
-	catchUpRetentionFactor  = 16
-	snapshotRetentionFactor = 2
+	// For a follower that is catching up, a leader keeps catchUpRetentionFactor times the usual size of the log in memory.
+	catchUpRetentionFactor = 16
 	// progressTimeout is the time without progress after which no entries are kept for a follower. It
 	// covers the final sync of a large snapshot.
 	progressTimeout = 30 * time.Second
 )
 
-// CompactLog drops applied entries from memory until about retainedSize bytes remain, besides those
-// that are kept for followers. The caller must have sent the messages of the last TakeMessages.
-func (c *Core) CompactLog(retainedSize, snapshotSize int) {
+// CompactLog drops applied entries from memory until about retainedSize bytes remain, besides those that are kept for
+// followers and those after storedIndex, which the stored log cannot supply yet. The caller must have sent the messages
+// of the last TakeMessages.
+func (c *Core) CompactLog(retainedSize int, storedIndex Index) {
 	// Messages share their entries with the log.
 	if len(c.outbox.messages) > 0 {
 		return
 	}
 	log := &c.log
-	limit, index := min(log.applied, log.submitted), log.base.Index
-	maxSize := max(catchUpRetentionFactor*retainedSize, snapshotRetentionFactor*snapshotSize)
-	for index < limit {
-		size := log.measureSize(index, log.getLastIndex())
-		if size <= retainedSize || size <= maxSize && c.isNeededByFollower(index+1) {
-			break
-		}
+	limit, index := min(log.applied, log.submitted, storedIndex), log.base.Index
+	for index < limit && log.measureSize(index, log.getLastIndex()) > retainedSize && !c.isNeededByFollower(index+1, catchUpRetentionFactor*retainedSize) {
 		index++
 	}
-	if index > log.base.Index {
+	if c.leader != nil && c.leader.dropStoredEntries() || index > log.base.Index {
 		log.dropEntriesUpTo(index)
 		c.outbox.dropSentEntries()
 	}
-}
-
-// GetReclaimableSize returns about how many bytes CompactLog would drop with a snapshotSize of 0.
-func (c *Core) GetReclaimableSize(retainedSize int) int {
-	if !c.isLoaded {
-		return 0
-	}
-	return max(c.log.measureSize(0, min(c.log.applied, c.log.submitted))-catchUpRetentionFactor*retainedSize, 0)
 }
 
 // DropLoadedEntries drops the entries up to index, which RestoreState has just received as committed, from memory.
@@ -57,23 +42,12 @@ func (c *Core) DropLoadedEntries(index Index) {
 	}
 }
 
-func (c *Core) isNeededByFollower(index Index) bool {
-	if c.leader != nil {
-		for _, follower := range c.leader.followers {
-			if c.leader.isProgressing(follower) && c.leader.needsEntry(follower, index) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// needsEntry is false if the log no longer continues the snapshot of follower, which then needs a newer one.
-func (l *leaderState) needsEntry(follower *progress, index Index) bool {
-	if l.isBehindLog(follower) {
-		return l.log.base.Index <= follower.snapshotIndex && follower.snapshotIndex < index
-	}
-	return follower.match < index
+// isNeededByFollower reports whether the entry at index is kept for a follower, which has at most maxSize unsent bytes in memory.
+func (c *Core) isNeededByFollower(index Index, maxSize int) bool {
+	return c.leader != nil && slices.ContainsFunc(c.leader.followers, func(follower *progress) bool {
+		return c.leader.isProgressing(follower) && max(follower.match, follower.snapshotIndex) < index &&
+			c.log.measureSize(max(follower.sent, index-1), c.log.getLastIndex()) <= maxSize
+	})
 }
 
 func (l *leaderState) isProgressing(follower *progress) bool {
@@ -116,18 +90,17 @@ func (c *Core) ReportSnapshotProgress(peer NodeID, index Index, size int) {
 // GetDeliveryTime returns when peer, a follower of this node, last acknowledged more entries or more of a snapshot.
 func (c *Core) GetDeliveryTime(peer NodeID) clock.Instant { return c.findFollower(peer).delivered.time }
 
-// GetLogBase returns the index of the last entry that is no longer in memory. Only a snapshot
-// at or after it lets a follower continue from the log.
+// GetLogBase returns the index of the last entry that is no longer in memory.
 func (c *Core) GetLogBase() Index { return c.log.base.Index }
 
-// NeedsSnapshot reports whether this node leads and peer, which is responsive, needs entries
+// IsBehindLog reports whether this node leads and peer, which is responsive, needs entries
 // that are no longer in memory.
-func (c *Core) NeedsSnapshot(peer NodeID) bool {
+func (c *Core) IsBehindLog(peer NodeID) bool {
 	progress := c.findFollower(peer)
 	return progress != nil && c.leader.isBehindLog(progress) && c.leader.isResponsive(progress)
 }
 
-// CanContinueSnapshot is NeedsSnapshot for a transfer that has begun. Its chunks delay the heartbeats,
+// CanContinueSnapshot is IsBehindLog for a transfer that has begun. Its chunks delay the heartbeats,
 // so peer may be silent for an election timeout or the timeout of a takeover's copy, and a stored chunk counts as a response.
 func (c *Core) CanContinueSnapshot(peer NodeID) bool {
 	follower := c.findFollower(peer)

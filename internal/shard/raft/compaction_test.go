@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"runtime"
 	"testing"
 	"weak"
@@ -26,7 +27,7 @@ func TestSentMessagesKeepNoCompactedEntryAlive(t *testing.T) {
 	for range cap(leader.core.log.entries) {
 		proposeEntries(1, 1)
 	}
-	leader.core.CompactLog(0, 0)
+	leader.core.CompactLog(0, math.MaxInt64)
 	leader.entries = nil
 	runtime.GC()
 	require.Nil(t, data.Value())

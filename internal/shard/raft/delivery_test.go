@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -40,7 +41,7 @@ func TestEntriesAreRepeatedOnlyAfterTheirPingIsEchoed(t *testing.T) {
 func TestEntriesThatCannotBeMergedAreNotRequestedAgainAtOnce(t *testing.T) {
 	network := createQueryNetwork(t, 3)
 	network.runScript("kill 3", "propose 1", "advance 1s", "propose 1", "kill 1")
-	network.nodes[1].core.CompactLog(0, 0)
+	network.nodes[1].core.CompactLog(0, math.MaxInt64)
 	network.runScript("restart 3", "advance 1s")
 	core := network.nodes[2].core
 	require.Len(t, core.restart.check.relayed.entries, 1)

@@ -107,3 +107,14 @@ func (p PeerStatus) DescribeProblem() string {
 func (l *leaderState) isCaughtUp(follower *progress) bool {
 	return l.describePeer(follower).IsCaughtUp()
 }
+
+// CountCurrentCopies returns the number of voters, this leader included, that do not need its disk to catch up.
+func (c *Core) CountCurrentCopies() int {
+	count := 1
+	for _, follower := range c.leader.followers {
+		if follower.isCounted() && c.leader.isResponsive(follower) && !c.leader.isBehindLog(follower) {
+			count++
+		}
+	}
+	return count
+}

@@ -11,8 +11,7 @@ import (
 // entryOverhead approximates the memory of an entry besides its data.
 const entryOverhead = 64
 
-// raftLog holds the newest entries in memory. A follower that needs older ones gets a snapshot,
-// so the stored log is read only at start-up.
+// raftLog holds the newest entries in memory. A follower that needs older ones gets them from the stored log, or a snapshot.
 type raftLog struct {
 	// base is the entry before entries[0]; its Data is unused.
 	base    Entry

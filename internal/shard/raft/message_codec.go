@@ -46,6 +46,10 @@ var (
 	taggedVoteResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewUintField(13, math.MaxInt64/2, func(m *Message) *int64 { return &m.VoteResponse.WallTime }),
 	})
+	taggedSnapshotFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
+		wire.NewUintField(20, math.MaxInt64/4, func(m *Message) *int64 { return &m.Snapshot.MemorySize }),
+		wire.NewUintField(21, MaxMemberCount, func(m *Message) *int { return &m.Snapshot.CopyCount }),
+	})
 )
 
 func (t MessageType) getTaggedFields() wire.TaggedFields[Message] {
@@ -54,6 +58,8 @@ func (t MessageType) getTaggedFields() wire.TaggedFields[Message] {
 		return taggedAppendFields
 	case MessageAppendResponse:
 		return taggedAppendResponseFields
+	case MessageSnapshot:
+		return taggedSnapshotFields
 	case MessageVoteResponse:
 		return taggedVoteResponseFields
 	}

@@ -122,6 +122,9 @@ type SnapshotChunk struct {
 	TransferNumber, Sequence uint64
 	Data                     []byte
 	IsLast                   bool
+	// MemorySize is that of the sender's state, and CopyCount its Core.CountCurrentCopies. Release 0.5.0 sends neither.
+	MemorySize int64
+	CopyCount  int
 }
 
 // SnapshotResponse is the payload of MessageSnapshotResponse. It acknowledges the chunks up to Sequence, or refuses the transfer.

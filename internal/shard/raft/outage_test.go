@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -68,7 +69,7 @@ func TestNodeThatCannotSendIsNoSubstitute(t *testing.T) {
 func TestFollowerBehindCompactedLogSupportsSubstitute(t *testing.T) {
 	network := createQueryNetwork(t, 3)
 	network.runScript("split 1,2 3", "propose 1", "advance 1s")
-	network.nodes[1].core.CompactLog(0, 0)
+	network.nodes[1].core.CompactLog(0, math.MaxInt64)
 	network.runScript("kill 1", "heal all all")
 	network.runQuery(3)
 	network.runScript("advance 2s")

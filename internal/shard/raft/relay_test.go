@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func TestNodeBehindCompactedLogsStopsQueryingButStillAnswers(t *testing.T) {
 	lagging := node.core
 	require.True(t, lagging.CanQuery())
 
-	holder.core.CompactLog(0, 0)
+	holder.core.CompactLog(0, math.MaxInt64)
 	network.runScript(fmt.Sprint("kill ", leaderID), "heal all all")
 	lagging.config.RequestTimeout = time.Second
 	lagging.RequestQuery(network.readClock(node))

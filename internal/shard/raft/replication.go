@@ -28,6 +28,8 @@ type progress struct {
 	// windowStart is the index after which entries count as in flight.
 	windowStart Index
 	delivered   deliveryMeter
+	// stored holds the entries from the stored log that the follower has yet to sync, or is nil (stored_log.go).
+	stored *raftLog
 	// snapshotIndex is the last index of the snapshot that the follower receives or waits for.
 	snapshotIndex Index
 	// lastProgress is when the follower last stored something, or had nothing to store.
@@ -163,12 +165,16 @@ func (l *leaderState) sendEntries(follower *progress) clock.Instant {
 	if l.isUpgradeRequired(follower) {
 		return clock.Never
 	}
-	last := l.log.getLastIndex()
-	for follower.sent < last && !l.isBehindLog(follower) && l.hasWindowSpace(follower) {
-		if !follower.isImmediate && l.now.Raw < follower.deferUntil && l.log.measureSize(follower.sent, last) < maxAppendSize {
+	for follower.sent < l.log.getLastIndex() && l.hasWindowSpace(follower) {
+		source := l.selectLog(follower, follower.sent)
+		last := source.getLastIndex()
+		if follower.sent < source.base.Index || follower.sent >= last {
+			break
+		}
+		if !follower.isImmediate && l.now.Raw < follower.deferUntil && source == &l.log && l.log.measureSize(follower.sent, last) < maxAppendSize {
 			return follower.deferUntil
 		}
-		l.sendAppend(follower, l.log.getEntriesAfter(follower.sent, maxAppendSize))
+		l.sendAppend(follower, source.getEntriesAfter(follower.sent, maxAppendSize))
 		follower.deferUntil = l.now.Raw.Add(l.config.DeferInterval)
 	}
 	return clock.Never
@@ -181,9 +187,10 @@ func (l *leaderState) sendAppend(follower *progress, entries []Entry) {
 		// A heartbeat may overtake the routed entries.
 		previous = follower.match
 	}
+	source := l.selectLog(follower, previous)
 	request := l.outbox.appends.storePayload(Append{
 		Round: l.round + 1, MaxPromise: l.config.Timing.ElectionTimeout,
-		Previous: l.log.getPosition(max(previous, l.log.base.Index)), Commit: l.log.commit, Match: follower.match,
+		Previous: source.getPosition(max(previous, source.base.Index)), Commit: l.log.commit, Match: follower.match,
 		Confirmed:      l.log.confirmed,
 		LeaderAck:      l.newLeaderAck(),
 		Latency:        l.getRequestedLatency(follower),
@@ -236,7 +243,7 @@ func (l *leaderState) handleAppendResponse(message *Message) {
 	follower.windowStart = max(follower.windowStart, follower.match)
 	if response.IsRejected && response.Round >= follower.rewindRound {
 		l.delegation.failRoute(follower, refusalRetryDelay)
-		follower.sent = max(l.log.findLastPossibleMatch(response.Hint), follower.match)
+		follower.sent = l.findResendIndex(follower, response.Hint)
 		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, l.round+1, 0
 		l.emitEvent(EventAppendRejected, follower.id)
 	}
@@ -249,7 +256,7 @@ func (l *leaderState) handleAppendResponse(message *Message) {
 }
 
 func (l *leaderState) raiseMatch(follower *progress, match Index) {
-	l.recordDelivery(follower, l.log.measureSize(min(follower.windowStart, match), match))
+	l.recordDelivery(follower, l.measureFollowerSize(follower, min(follower.windowStart, match), match))
 	l.recordProgress(follower.id)
 	follower.match = match
 }

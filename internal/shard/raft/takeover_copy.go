@@ -38,28 +38,6 @@ func (l *leaderState) needsSnapshotForTakeover() bool {
 		!l.isMajority(true, func(follower *progress) bool { return l.isResponsive(follower) && !l.isBehindLog(follower) })
 }
 
-// ExpectsSnapshotForTakeover reports whether the leader is silent, and the answers to this node's probes show that it
-// could be elected, but only by a majority that includes a voter whose log ends before GetLogBase.
-func (c *Core) ExpectsSnapshotForTakeover() bool {
-	return c.leader == nil && c.GetOutage().IsLeaderSilent && c.election.needsVoterBehindLog()
-}
-
-func (e *election) needsVoterBehindLog() bool {
-	membership, voterCount, behindCount := e.log.getMembership(), e.countOwnVote(), 0
-	since := e.now.Raw.Add(-e.scaleCurrentTimeout(supportTimeoutDivisor))
-	for peer, position := range e.peerLogs {
-		if e.log.getLastPosition().IsBefore(position) {
-			return false
-		}
-		if membership.IsVoter(peer) && e.peers.hasSignal(peer, signalCanVote, since) {
-			if voterCount++; position.Index < e.log.base.Index {
-				behindCount++
-			}
-		}
-	}
-	return voterCount >= membership.CountQuorum() && voterCount-behindCount < membership.CountQuorum()
-}
-
 // needsLongTailForTakeover reports whether earlier takeovers have failed, and this one waits for a long tail in flight.
 func (l *leaderState) needsLongTailForTakeover() bool {
 	if l.log.commit >= l.firstIndex || l.failedTakeoverCount < minFailedTakeoverCount {

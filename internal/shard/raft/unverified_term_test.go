@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ func TestSnapshotDoesNotReplaceConflictingCommit(t *testing.T) {
 	network, leader := createFork(t, erasedWrites...)
 	network.proposeUntil(leader, 30)
 	network.runScript("advance 11s")
-	leader.CompactLog(0, 0)
+	leader.CompactLog(0, math.MaxInt64)
 	holder := network.nodes[0].core
 	expected := holder.log.getLastPosition()
 	require.Zero(t, leader.findFollower(1).match)

@@ -72,10 +72,10 @@ func (l *leaderState) computeWindowSize(follower *progress) int {
 // link yet, and the shard waits for its first commit.
 func (l *leaderState) hasWindowSpace(follower *progress) bool {
 	// Compacted entries are still in flight, but their size is unknown.
-	if follower.windowStart < l.log.base.Index {
+	if follower.windowStart < l.log.base.Index && !follower.hasStoredIndex(follower.windowStart) {
 		return false
 	}
-	size := l.log.measureSize(follower.windowStart, follower.sent)
+	size := l.measureFollowerSize(follower, follower.windowStart, follower.sent)
 	allowsBurst := l.log.commit < l.firstIndex || !l.isLagging(follower)
 	return allowsBurst && size < burstWindowSize || size < l.computeWindowSize(follower)
 }

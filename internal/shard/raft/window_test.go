@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -27,7 +28,7 @@ func TestCompactionDoesNotReopenWindow(t *testing.T) {
 	leader, follower := network.nodes[0].core, network.nodes[2]
 	follower.isDiskStalled = true
 	network.runScript("propose 1", "advance 31s")
-	network.proposeLargeEntries(10, func() { leader.CompactLog(0, 0) })
+	network.proposeLargeEntries(10, func() { leader.CompactLog(0, math.MaxInt64) })
 	require.Less(t, follower.core.GetUnsyncedSize(), burstWindowSize+largeEntrySize)
 }
 

@@ -18,6 +18,7 @@ const (
 func (r *Replica) applyCommitted() {
 	// A read or a sweep may have found a corrupt record.
 	r.checkMemoryFailure(r.state.CheckIntegrity())
+	r.checkDroppedState()
 	for size := 0; (size < applyStepSize || r.isApplyUrgent()) && !r.hasFailed; {
 		committed := r.core.GetCommitted()
 		if committed == nil {

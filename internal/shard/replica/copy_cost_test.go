@@ -23,15 +23,3 @@ func TestWindowCountsTheValuesThatCommandsCopy(t *testing.T) {
 	runShard(shard, time.Second)
 	require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
 }
-
-func TestCopiedValuesMakeASnapshotDue(t *testing.T) {
-	shard, leader := startShardWithLeader(t)
-	outcomes := proposeValue(leader, kv.MaxValueSize)
-	runShard(shard, 3*time.Second)
-	initialIndex := leader.snapshots.adoptedIndex
-	for range 2 * defaultSnapshotLogSize / kv.ComputeCopyCost(kv.MaxValueSize) {
-		require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
-		runShard(shard, 20*time.Millisecond)
-	}
-	require.Greater(t, leader.snapshots.adoptedIndex, initialIndex)
-}

@@ -60,7 +60,10 @@ func (r *Replica) checkMemoryFailure(err error) bool {
 }
 
 // isStateIntact is false from the lookup that finds a corrupt record. The next Process stops the replica.
-func (r *Replica) isStateIntact() bool { return !r.hasFailed && r.state.CheckIntegrity() == nil }
+// It is also false for a dropped state.
+func (r *Replica) isStateIntact() bool {
+	return !r.hasFailed && !r.isStateDropped && r.state.CheckIntegrity() == nil
+}
 
 // releaseLease spares the shard an election timeout, since a recovering node releases nothing.
 func (r *Replica) releaseLease() {

@@ -61,6 +61,9 @@ type Divergence struct {
 }
 
 func (r *Replica) getCurrentHash() indexedHash {
+	if r.isStateDropped {
+		return r.hashes.newest
+	}
 	return indexedHash{r.core.GetStatus().AppliedIndex, r.state.GetHash()}
 }
 

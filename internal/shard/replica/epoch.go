@@ -41,8 +41,8 @@ func (r *Replica) FenceEpoch(request FenceRequest, done func(error)) {
 }
 
 func (r *Replica) applyFence(request FenceRequest) error {
-	if !r.isLoaded {
-		return ErrLoading
+	if err := r.checkStateLoaded(); err != nil {
+		return err
 	}
 	if actual := r.options.Store.GetDirectoryID(); actual != request.DirectoryID {
 		return fmt.Errorf("the directory ID has changed from %v to %v", request.DirectoryID, actual)
@@ -78,7 +78,7 @@ func (r *Replica) canReplaceOrigin(request FenceRequest) bool {
 func (r *Replica) describeEpochStart(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion) (raft.SnapshotMetadata, error) {
 	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
 	metadata.Registry.FeatureVersion = max(metadata.Registry.FeatureVersion, minVersion)
-	return metadata, cmp.Or(err, r.options.Store.GetSupportedFeatureVersion().CheckSupport(minVersion))
+	return metadata, cmp.Or(err, r.checkStateLoaded(), r.options.Store.GetSupportedFeatureVersion().CheckSupport(minVersion))
 }
 
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once

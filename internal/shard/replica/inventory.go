@@ -77,8 +77,8 @@ func (i *Inventory) GetLastPosition() raft.Position {
 
 // GetInventory returns the current inventory, or ErrLoading.
 func (r *Replica) GetInventory() (Inventory, error) {
-	if !r.isLoaded {
-		return Inventory{}, ErrLoading
+	if err := r.checkStateLoaded(); err != nil {
+		return Inventory{}, err
 	}
 	members, _ := r.core.GetMembership()
 	generations := map[raft.NodeID]raft.Generation{}

@@ -63,8 +63,8 @@ func (r *Replica) GetElectionCause() raft.ElectionCause { return r.core.GetElect
 // IsTransferring reports whether this node leads and has begun a handover.
 func (r *Replica) IsTransferring() bool { return r.core.GetTransferTarget() != raft.None }
 
-// NeedsSnapshot reports whether this node leads and peer cannot catch up from its log.
-func (r *Replica) NeedsSnapshot(peer raft.NodeID) bool { return r.core.NeedsSnapshot(peer) }
+// IsBehindLog reports whether this node leads and peer can catch up only from this node's disk.
+func (r *Replica) IsBehindLog(peer raft.NodeID) bool { return r.core.IsBehindLog(peer) }
 
 // IsReleasePending reports whether peer has not acknowledged this node's release, and no later leader is known.
 func (r *Replica) IsReleasePending(peer raft.NodeID) bool { return r.core.IsReleasePending(peer) }

@@ -7,10 +7,28 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 )
 
 // ErrLoading is the refusal of an operation that needs the stored state.
 var ErrLoading = errors.New("the node is still loading its data")
+
+// advanceLoad starts the load once the host's schedule admits it, and returns when it next has to run.
+func (r *Replica) advanceLoad() clock.Instant {
+	size := r.options.Store.GetStoredSize()
+	isAdmitted := !r.isBulk(size) || r.loadTicket.Submit(r.options.Host, r.describeLoad(size)) == schedule.Admitted
+	if isAdmitted && !r.hasLoadStarted {
+		r.hasLoadStarted = true
+		r.loadState()
+	}
+	return r.loadTicket.GetSubmitTime(r.now)
+}
+
+// IsRestoring reports whether a large load or transfer is building a state, which uses Options.Runner.
+func (r *Replica) IsRestoring() bool {
+	return r.loadTicket.IsAdmitted() || r.receiver.current != nil && r.receiver.current.ticket.IsAdmitted()
+}
 
 // loadState rebuilds the state machine from storage, away from the event loop.
 func (r *Replica) loadState() {
@@ -18,8 +36,10 @@ func (r *Replica) loadState() {
 	var contents storage.Contents
 	var hashes hashHistory
 	r.options.Executor.Run(func() (err error) {
-		restoreChunk := func(chunk []byte) error { return classifyDecodeError(state.RestoreChunk(chunk), firstLogIndex) }
-		if contents, err = r.options.Store.LoadContents(restoreChunk); err != nil {
+		restoreChunks := func(chunks [][]byte) error {
+			return classifyDecodeError(state.RestoreChunks(chunks, r.options.Runner), firstLogIndex)
+		}
+		if contents, err = r.options.Store.LoadContents(restoreChunks); err != nil {
 			return err
 		}
 		if contents.Snapshot.Index == 0 {
@@ -76,6 +96,7 @@ func (r *Replica) RequireRecovery(cause error) {
 }
 
 func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes *hashHistory) {
+	r.loadTicket.Release()
 	r.state.Close()
 	r.state, r.isLoaded = state, true
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
@@ -93,6 +114,7 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	if r.reportedCopyCause != nil {
 		r.RequireRecovery(r.reportedCopyCause)
 	}
+	r.snapshots.nextReplayTime = beginning
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)
 	if r.options.OnApply != nil {
 		for i := range contents.Commit - contents.Snapshot.Index {

@@ -47,7 +47,7 @@ const (
 	// memoryLow lacks the reserve plus the second copy of the state that a received snapshot needs. The state
 	// may hardly grow, but a workload of constant size continues.
 	memoryLow
-	// memoryCritical receives no snapshot, and keeps little log for followers.
+	// memoryCritical receives no snapshot.
 	memoryCritical
 	// memoryExhausted refuses every write that may add data.
 	memoryExhausted
@@ -71,7 +71,12 @@ type memoryGuard struct {
 	state        *kv.State
 	maxStateSize int64
 
-	// pressure is the level if the log that is kept for followers does not count as available.
+	// transferSize is the memory that received snapshots could take at readingTime.
+	transferSize        int64
+	readingTime         clock.Instant
+	hasReportedShortage bool
+
+	// pressure is the level before the last garbage collection.
 	pressure memoryLevel
 	// collectionTime is when the next garbage collection is due.
 	collectionTime clock.Instant
@@ -88,9 +93,9 @@ type memoryReport struct {
 	deadline clock.Instant
 }
 
-// ReclaimMemory drops the log that is kept for followers if limits require it. If it returns true, the caller must
-// return its garbage to the kernel and read the limits again before SetMemoryLimits, so that garbage refuses no write.
-func (r *Replica) ReclaimMemory(limits []MemoryLimit) (isCollectionDue bool) {
+// IsCollectionDue reports whether the caller must return its garbage to the kernel and read the limits again
+// before SetMemoryLimits, so that garbage refuses no write.
+func (r *Replica) IsCollectionDue(limits []MemoryLimit) (isCollectionDue bool) {
 	guard, now := &r.memoryGuard, r.options.Clock.Now().Raw
 	var measured memoryGuard
 	measured.updateLevel(limits, r.measureCopySize())
@@ -98,7 +103,6 @@ func (r *Replica) ReclaimMemory(limits []MemoryLimit) (isCollectionDue bool) {
 	isCollectionDue = measured.level > guard.pressure || measured.level > memoryNormal && (now >= guard.collectionTime || guard.state != r.state)
 	if guard.pressure = measured.level; isCollectionDue {
 		guard.collectionTime = now.Add(collectionInterval)
-		r.compactLog()
 	}
 	return isCollectionDue
 }
@@ -108,26 +112,12 @@ func (r *Replica) measureCopySize() int64 {
 	return r.state.GetMemoryUsage() + r.state.GetFeedStatus().RetainedBytes
 }
 
-func (r *Replica) compactLog() {
-	snapshotSize := int(r.options.Store.GetSnapshotSize())
-	if r.memoryGuard.pressure >= memoryCritical {
-		snapshotSize = 0
-	}
-	r.core.CompactLog(r.options.RetainedLogSize, snapshotSize)
-}
-
 // SetMemoryLimits takes a new reading. It returns the number of bytes that may be allocated before
 // another reading could require a further measure.
 func (r *Replica) SetMemoryLimits(limits []MemoryLimit) (marginSize int64) {
 	guard, stateSize := &r.memoryGuard, r.state.GetMemoryUsage()
 	previousLevel := guard.level
 	marginSize = guard.updateLevel(limits, r.measureCopySize())
-	// The log that ReclaimMemory can drop is no reason to refuse writes.
-	limits = slices.Clone(limits)
-	for index := range limits {
-		limits[index].AvailableSize += int64(r.core.GetReclaimableSize(r.options.RetainedLogSize))
-	}
-	guard.updateLevel(limits, r.measureCopySize())
 	if guard.state != r.state {
 		guard.abandonCount = 0
 	}
@@ -137,7 +127,7 @@ func (r *Replica) SetMemoryLimits(limits []MemoryLimit) (marginSize int64) {
 	if r.isOutOfMemory() {
 		r.state.BeginSweep()
 	}
-	if guard.level >= memoryCritical && r.receiver.current != nil {
+	if guard.readingTime = r.options.Clock.Now().Raw; guard.level >= memoryCritical && r.receiver.current != nil && r.receiver.current.isAdmitted {
 		r.abandonReceive()
 	}
 	return marginSize
@@ -145,8 +135,11 @@ func (r *Replica) SetMemoryLimits(limits []MemoryLimit) (marginSize int64) {
 
 func (g *memoryGuard) updateLevel(limits []MemoryLimit, stateSize int64) (marginSize int64) {
 	g.level, g.limit, g.requiredSize, marginSize = memoryNormal, MemoryLimit{}, 0, math.MaxInt64
+	g.transferSize = math.MaxInt64 / 2
 	for index, limit := range limits {
 		level, thresholds := memoryNormal, limit.computeThresholds(stateSize)
+		// A transfer is abandoned at memoryCritical, so it must end some way before that.
+		g.transferSize = min(g.transferSize, limit.AvailableSize-thresholds[memoryLow]*5/4)
 		for _, threshold := range thresholds {
 			if limit.AvailableSize < threshold {
 				level++
@@ -160,8 +153,8 @@ func (g *memoryGuard) updateLevel(limits []MemoryLimit, stateSize int64) (margin
 	return marginSize
 }
 
-// abandonReceive frees a partly received snapshot. The random delay makes the nodes of a machine
-// take turns, if their snapshots do not fit together.
+// abandonReceive frees a partly received snapshot, whose memory something outside the host's schedule has taken.
+// The random delay makes the nodes that share no schedule take turns.
 func (r *Replica) abandonReceive() {
 	guard := &r.memoryGuard
 	r.endReceive()
@@ -173,9 +166,8 @@ func (r *Replica) abandonReceive() {
 		"limit", guard.limit.Name, "available_bytes", guard.limit.AvailableSize, "retry_delay", delay)
 }
 
-func (r *Replica) hasMemoryForSnapshot() bool {
-	guard := &r.memoryGuard
-	return guard.level < memoryCritical && (guard.abandonCount == 0 || r.options.Clock.Now().Raw >= guard.receiveTime)
+func (r *Replica) isReceiveDelayOver() bool {
+	return r.memoryGuard.abandonCount == 0 || r.options.Clock.Now().Raw >= r.memoryGuard.receiveTime
 }
 
 // isOutOfMemory reports whether this node's state must not grow.

@@ -84,7 +84,7 @@ func TestSnapshotReceptionWaitsForMemory(t *testing.T) {
 	}
 	follower.setAvailableMemory(criticalSize)
 	runShard(shard, 10*time.Second)
-	require.Nil(t, follower.receiver.current)
+	require.False(t, follower.receiver.current != nil && follower.receiver.current.isAdmitted)
 	require.NotEqual(t, leader.state.GetHash(), follower.state.GetHash())
 	require.NoError(t, leader.CheckMachineMemory(), "a follower that does not grow blocks no write")
 
@@ -136,7 +136,7 @@ func TestGarbageIsCollectedBeforeEachMeasure(t *testing.T) {
 	shard := startTestNodes(t, 1)
 	isCollectionDue := func(size int64) bool {
 		defer shard[0].setAvailableMemory(size)
-		return shard[0].ReclaimMemory([]MemoryLimit{{"/cgroup", 16 << 30, size}})
+		return shard[0].IsCollectionDue([]MemoryLimit{{"/cgroup", 16 << 30, size}})
 	}
 	require.False(t, isCollectionDue(normalSize))
 	for _, size := range []int64{lowSize - 1, criticalSize, exhaustedSize} {
@@ -145,20 +145,6 @@ func TestGarbageIsCollectedBeforeEachMeasure(t *testing.T) {
 	}
 	runShard(shard, collectionInterval)
 	require.True(t, isCollectionDue(exhaustedSize), "after collectionInterval")
-}
-
-func TestLogForSlowFollowerRefusesNoWrite(t *testing.T) {
-	shard := startHalfFilledShard(t)
-	leader := shard[0]
-	leader.options.RetainedLogSize = 1 << 10
-	shard[2].jobDuration = time.Hour
-	writeValues(t, shard, testKeyCount/4)
-	require.Greater(t, leader.core.GetReclaimableSize(leader.options.RetainedLogSize), 1<<20)
-
-	leader.setAvailableMemory(lowSize + leader.state.GetMemoryUsage() - 1<<20)
-	require.Equal(t, memoryNormal, leader.memoryGuard.level)
-	leader.ReclaimMemory([]MemoryLimit{{"/cgroup", 16 << 30, criticalSize}})
-	require.Zero(t, leader.core.GetReclaimableSize(leader.options.RetainedLogSize))
 }
 
 // journal/bugs/one-low-machine-stops-debits.md describes the bug. Remove this test with its row in docs/known-issues.md.

@@ -18,6 +18,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
+	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 )
 
 // The errors of reads and writes. All but ErrUncertain mean "not executed, and never will be".
@@ -68,6 +70,10 @@ type Options struct {
 	Network  Network
 	Store    *storage.Store
 	Executor storage.Executor
+	// Host schedules large loads, transfers and snapshots. With nil, the replica has a host to itself.
+	Host *schedule.Host
+	// Runner, unless nil, restores snapshots on several CPUs.
+	Runner parallel.Runner
 	// Seed must be random and differ between starts. It yields nonces and hash seeds.
 	Seed   uint64
 	Logger *slog.Logger
@@ -109,6 +115,8 @@ type Options struct {
 	GetWallTime func() kv.WallTime
 	// IsClockRunning reports whether Clock advances during the call.
 	IsClockRunning func() bool
+	// RequestMemoryLimits makes a call of SetMemoryLimits follow soon. Without it, the last call counts as current.
+	RequestMemoryLimits func()
 	// OnRouteChange reports that GetRoute has changed.
 	OnRouteChange func()
 	// OnLeaseRead runs when CheckLease passes, before the clock is read again.
@@ -127,7 +135,10 @@ type Replica struct {
 	policy  *leadership.Policy
 	state   *kv.State
 	// isLoaded is false until state and log have been read from storage.
-	isLoaded bool
+	isLoaded, hasLoadStarted bool
+	loadTicket               schedule.Ticket
+	// isStateDropped is true while state is empty only to make room for a snapshot (receive_admission.go).
+	isStateDropped bool
 	// reportedCopyCause is that of a RequireRecovery during the load.
 	reportedCopyCause error
 	hasFailed         bool
@@ -160,6 +171,7 @@ type Replica struct {
 	fileCheckTime clock.Instant
 
 	snapshots snapshotter
+	logSender logSender
 	senders   []*snapshotSender
 	// transferCount numbers the snapshot transfers that this process sends.
 	transferCount uint64
@@ -182,6 +194,9 @@ func New(options Options) *Replica {
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
 	options.FileCheckInterval = cmp.Or(options.FileCheckInterval, defaultFileCheckInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Host == nil {
+		options.Host = &schedule.Host{Table: new(schedule.Table), Clock: options.Clock, CPUCount: 1}
+	}
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
 	r.state, r.onWritten = r.newState(), r.completeWrite
@@ -196,7 +211,8 @@ func New(options Options) *Replica {
 	r.policy = r.newPolicy()
 	r.deriveHistory()
 	r.fileCheckTime = options.Clock.Now().Raw.Add(options.FileCheckInterval)
-	r.loadState()
+	r.memoryGuard.updateLevel(nil, 0)
+	r.advanceLoad()
 	return r
 }
 
@@ -285,7 +301,9 @@ func (r *Replica) Process() time.Duration {
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)
-	r.compactLog()
+	if r.isLoaded {
+		r.core.CompactLog(r.options.RetainedLogSize, r.options.Store.GetStoredCommit())
+	}
 	deadline = min(deadline, r.advanceBackground(), r.getRequestDeadline())
 	if r.hasUnfinishedWork() {
 		maxSleep = 0
@@ -348,7 +366,7 @@ func (r *Replica) checkFailure(err error) bool {
 // advanceBackground makes one small step of each background task, and returns when the next is due.
 func (r *Replica) advanceBackground() clock.Instant {
 	if !r.isLoaded {
-		return clock.Never
+		return r.advanceLoad()
 	}
 	deadline := min(r.advanceSenders(), r.advanceReceiver(), r.advanceFileCheck(), r.options.Store.GetGrantDeadline())
 	if r.now < r.stepTime {

@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 )
 
 const (
@@ -17,11 +18,6 @@ const (
 	// size is frequentSnapshotFactor times Options.SnapshotLogSize.
 	minSnapshotInterval    = time.Second
 	frequentSnapshotFactor = 12
-
-	// A command with a request ID takes about 50 bytes of log, but as long to replay as requestWeight bytes of a
-	// snapshot take to load. Fewer than minRequestCount of them make no snapshot due (journal/restart-time.md).
-	requestWeight   = 256
-	minRequestCount = 1 << 18
 
 	// A snapshot that nothing waits for writes snapshotPaceFactor bytes for each byte of log, and
 	// minSnapshotRate bytes a second besides. So it takes a bounded share of a disk that many nodes
@@ -53,8 +49,13 @@ type snapshotter struct {
 	// carriedLogSize is the log that was written during the snapshot at carriedIndex, which Store.GetLogSize omits.
 	carriedLogSize int64
 	carriedIndex   raft.Index
+	// earlierApplyCost is the part of the replay that precedes the last kv.State.BeginSnapshot.
+	earlierApplyCost time.Duration
+	// nextReplayTime is the earliest start of a snapshot that only the replay time calls for.
+	nextReplayTime clock.Instant
 	// isRequested is true if a follower or a backup needs a newer snapshot than the adopted one.
-	isRequested bool
+	// isAwaited is true if that is a follower.
+	isRequested, isAwaited bool
 	// damagedIndex is the snapshot in which this process has found damage, or 0. needsReplacement lasts until the next one is durable.
 	damagedIndex     raft.Index
 	needsReplacement bool
@@ -83,6 +84,7 @@ type snapshotTask struct {
 	startLogSize, writtenSize int64
 	// maxLogSize is the size from which the log may grow only at the pace.
 	maxLogSize int64
+	replayPace replayPace
 }
 
 // snapshotFile writes a snapshot chunk by chunk. Its methods block.
@@ -116,7 +118,7 @@ func (s *snapshotter) completeAdoption(index raft.Index, now clock.Instant, rand
 		s.carriedLogSize = 0
 	}
 	s.adoptedIndex, s.newestIndex, s.adoptionTime = index, max(s.newestIndex, index), now
-	s.thresholdFactor, s.isRequested = 1+random.Float64()*(maxThresholdFactor-1), false
+	s.thresholdFactor, s.isRequested, s.isAwaited = 1+random.Float64()*(maxThresholdFactor-1), false, false
 }
 
 func (s *snapshotter) isAdoptedDamaged() bool {
@@ -128,12 +130,6 @@ func (r *Replica) getLogSize() int64 {
 	return r.options.Store.GetLogSize() + r.snapshots.carriedLogSize
 }
 
-// getReplaySize returns the size of the stored log, or the weight of its requests if that is more, plus the weight of the values that its commands copy.
-func (r *Replica) getReplaySize() int64 {
-	weight := min(requestWeight, r.options.Store.GetSnapshotSize()/minRequestCount)
-	return max(r.getLogSize(), weight*r.state.GetChangedIDCount()) + int64(kv.ComputeCopyCost(r.state.GetCopiedSize()))
-}
-
 // computeThreshold returns the size of the log at which a snapshot of dataSize bytes is due. The factor has less
 // effect near smallSize, where partly used segments take the most of five times dataSize, or of 100 MiB.
 func (r *Replica) computeThreshold(dataSize int64, factor float64) int64 {
@@ -142,22 +138,24 @@ func (r *Replica) computeThreshold(dataSize int64, factor float64) int64 {
 	return min(int64(float64(dataSize)*factor), max(smallSize, 2*dataSize-smallSize))
 }
 
-// isSnapshotDue waits until the log is as large as the last snapshot, so that snapshots at most
-// double the bytes written, whatever the size of the data.
+// isSnapshotDue waits until the log takes long to replay, or is as large as the last snapshot. Snapshots for that second
+// reason at most double the bytes written, whatever the size of the data.
 func (r *Replica) isSnapshotDue() bool {
 	state, store := &r.snapshots, r.options.Store
-	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex && !state.isAdoptedDamaged() || r.receiver.current != nil {
+	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex && !state.isAdoptedDamaged() ||
+		r.receiver.current != nil || r.isStateDropped {
 		return false
 	}
 	threshold := r.computeThreshold(store.GetSnapshotSize(), state.thresholdFactor)
 	if r.now.Sub(state.adoptionTime) < minSnapshotInterval {
 		threshold = max(threshold, frequentSnapshotFactor*r.options.SnapshotLogSize)
 	}
-	return state.isRequested || r.getReplaySize() >= threshold
+	return state.isRequested || r.getLogSize() >= threshold || r.isReplayLong()
 }
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
+	r.snapshots.earlierApplyCost += r.state.GetApplyCost()
 	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), chunks: make([][]byte, 1), onDurable: onDurable, dueTime: clock.Never}
 	task.cleanUp = task.file.abortFile
 	r.snapshots.current = task
@@ -168,17 +166,19 @@ func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()
 func (r *Replica) startPacing(task *snapshotTask) {
 	store := r.options.Store
 	maxThreshold := r.computeThreshold(store.GetSnapshotSize(), maxThresholdFactor)
-	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(r.getReplaySize(), maxThreshold)
+	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(r.getLogSize(), maxThreshold)
+	task.replayPace, r.snapshots.nextReplayTime = r.newReplayPace(), r.now.Add(r.divideStateSize(maxStateRate))
 	dataThreshold := r.computeThreshold(r.measureCopySize(), maxThresholdFactor)
 	task.maxLogSize = max(r.getLogSize(), maxThreshold, dataThreshold, frequentSnapshotFactor*r.options.SnapshotLogSize) + maxWindowSize
 }
 
-// getDeficit returns the bytes by which task is behind its pace. It is negative if task is ahead.
-func (r *Replica) getDeficit(task *snapshotTask) int64 {
+// getDeficits returns the bytes by which task is behind the paces that the size of the log and its replay time set.
+// They are negative if task is ahead.
+func (r *Replica) getDeficits(task *snapshotTask) (sizeDeficit, timeDeficit int64) {
 	if !task.isPaced {
-		return 0
+		return 0, 0
 	}
-	return snapshotPaceFactor*(r.getReplaySize()-task.startLogSize) - task.writtenSize
+	return snapshotPaceFactor*(r.getLogSize()-task.startLogSize) - task.writtenSize, task.replayPace.computeDueSize(r.estimateReplayTime()) - task.writtenSize
 }
 
 // isSnapshotOverdue reports whether writes must wait for the snapshot in progress, to bound the disk space of the log.
@@ -187,13 +187,19 @@ func (r *Replica) isSnapshotOverdue() bool {
 	return task != nil && task.isPaced && r.getLogSize() > task.maxLogSize+task.writtenSize/snapshotPaceFactor
 }
 
-// getChunkTime returns when task may begin its next chunk if the log does not grow until then.
-func (r *Replica) getChunkTime(task *snapshotTask) clock.Instant {
-	excessSize := -r.getDeficit(task)
-	if r.snapshots.isRequested || excessSize <= 0 || r.isRetainingTooMuch(task) {
-		return beginning
+// scheduleChunk returns when task may begin its next chunk if the log does not grow until then, and its deficit. The bounds on
+// disk space and memory come first. For any other reason to hurry, task waits for its turn on the host.
+func (r *Replica) scheduleChunk(task *snapshotTask) (chunkTime clock.Instant, deficit int64) {
+	deficit, timeDeficit := r.getDeficits(task)
+	if !r.snapshots.isRequested && !task.replayPace.isLate && timeDeficit <= 0 {
+		task.ticket.Release()
+	} else if !r.isBulk(task.replayPace.stateSize) || r.snapshots.isAwaited || task.ticket.Submit(r.options.Host, r.describeSnapshot()) == schedule.Admitted {
+		return beginning, max(deficit, timeDeficit)
 	}
-	return task.startTime.Add(time.Duration(excessSize) * (time.Second / minSnapshotRate))
+	if deficit >= 0 || r.isRetainingTooMuch(task) {
+		return beginning, deficit
+	}
+	return task.startTime.Add(time.Duration(-deficit) * (time.Second / minSnapshotRate)), deficit
 }
 
 // isRetainingTooMuch reports whether task must ignore its pace to free memory. Deletes and expiry
@@ -210,7 +216,7 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 		r.beginSnapshot(metadata, func() {
 			// The replacement of a damaged snapshot may have its index, and then its file name.
 			if state.needsReplacement = false; metadata.Index == state.adoptedIndex {
-				state.isRequested = false
+				state.isRequested, state.isAwaited = false, false
 				return
 			}
 			state.newestIndex = metadata.Index
@@ -223,11 +229,12 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 	if task == nil || task.isBusy {
 		return clock.Never
 	}
-	if chunkTime := r.getChunkTime(task); r.now < chunkTime {
-		return chunkTime
+	chunkTime, deficit := r.scheduleChunk(task)
+	if r.now < chunkTime {
+		return min(chunkTime, task.ticket.GetSubmitTime(r.now))
 	}
-	deficit, lagSize := int(r.getDeficit(task)), r.computeLagSize(task)
-	isReady, isLast := task.encodeRecords(r.options.SnapshotChunkSize, max(min(deficit/deficitDivisor, maxEncodeSize), lagSize), max(deficit, lagSize))
+	lagSize := r.computeLagSize(task)
+	isReady, isLast := task.encodeRecords(r.options.SnapshotChunkSize, max(int(min(deficit/deficitDivisor, maxEncodeSize)), lagSize), max(int(deficit), lagSize))
 	if task.hasAdvanced, task.dueTime = true, clock.Never; !isReady {
 		task.dueTime = r.now
 		return r.now
@@ -250,6 +257,7 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 		task.chunks = [][]byte{task.chunks[0][:0]}
 		if !r.checkMemoryFailure(damage) && !r.checkFailure(err) && isLast {
 			r.endSnapshot()
+			state.earlierApplyCost = 0
 			task.onDurable()
 		}
 	})

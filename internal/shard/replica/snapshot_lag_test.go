@@ -10,7 +10,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// beginLaggingTakeover returns a bare majority, whose leader has just released term. Its follower needs a snapshot that is not written yet.
+// beginLaggingTakeover returns a bare majority, whose leader has just released term. Its stored log counts as damaged, so its
+// follower needs a snapshot that is not written yet.
 func beginLaggingTakeover(t *testing.T, lag time.Duration) (majority []*testNode, leader *testNode, term raft.Term) {
 	shard, leader := startShardWithLeader(t)
 	follower, cutID := shard[2], shard[2].id
@@ -23,6 +24,7 @@ func beginLaggingTakeover(t *testing.T, lag time.Duration) (majority []*testNode
 		offerWrites(leader, leader, 100*time.Millisecond)
 	}
 	runShard(shard, time.Second)
+	leader.logSender.readableIndex = leader.core.GetLogBase()
 	cutID, term = shard[1].id, leader.GetStatus().Term
 	leader.iterationDuration, follower.iterationDuration = lag, lag
 	leader.core.ReleaseLeadership(leader.id, raft.EventReleaseOnHigherTerm)

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 )
 
 // snapshotReceiver builds a new state machine and snapshot file from a leader's chunks. The old
@@ -22,6 +24,11 @@ type receiveTask struct {
 	job
 	state *kv.State
 	file  snapshotFile
+	// first is the newest copy of the first chunk, without its data.
+	first raft.SnapshotChunk
+	// memorySize is the expected peak of state, of which allocatedSize is reached. No chunk is stored until isAdmitted.
+	memorySize, allocatedSize int64
+	isAdmitted                bool
 	// metadata and responder are those of the last queued chunk.
 	metadata  raft.SnapshotMetadata
 	responder snapshotResponder
@@ -75,6 +82,17 @@ func (t *receiveTask) markStored(chunks []snapshotChunk) {
 	t.queueSize -= measureChunks(chunks)
 }
 
+func (t *receiveTask) restoreChunks(chunks []snapshotChunk, runner parallel.Runner) error {
+	data := make([][]byte, len(chunks))
+	for index := range chunks {
+		data[index] = chunks[index].data
+	}
+	if err := t.state.RestoreChunks(data, runner); err != nil || !includesLastChunk(chunks) {
+		return err
+	}
+	return t.state.CheckRestored()
+}
+
 // snapshotResponder answers the chunks of one transfer.
 type snapshotResponder struct {
 	replica        *Replica
@@ -105,7 +123,7 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 		return
 	}
 	isNew := message.Term > receiver.term || chunk.TransferNumber > receiver.number
-	if isNew && chunk.Sequence == 0 && chunk.Metadata.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {
+	if isNew && chunk.Sequence == 0 && chunk.Metadata.Index > r.core.GetStatus().CommitIndex && r.isReceiveDelayOver() {
 		r.beginReceive(message)
 	}
 	task := receiver.current
@@ -118,7 +136,11 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 		return
 	}
 	task.deadline = r.options.Clock.Now().Raw.Add(max(r.options.Timing.ElectionTimeout, raft.MaxCopyTimeout))
-	task.queueChunk(chunk)
+	if task.queueChunk(chunk); chunk.Sequence == 0 {
+		// A leader of release 0.5.0 states no size.
+		size := cmp.Or(chunk.MemorySize, r.measureCopySize())
+		task.first, task.memorySize = raft.SnapshotChunk{Metadata: chunk.Metadata, CopyCount: chunk.CopyCount}, size+size/indexBuildDivisor
+	}
 	task.metadata, task.responder = chunk.Metadata, responder
 }
 
@@ -146,8 +168,11 @@ func (r *Replica) beginReceive(message *raft.Message) {
 // storeChunks stores the queued chunks, and acknowledges the last.
 func (r *Replica) storeChunks(task *receiveTask) {
 	metadata, responder := task.metadata, task.responder
+	if !r.admitReceive(task) || task.isBusy {
+		return
+	}
 	chunks := task.listNextChunks(task.jobChunkCount * r.options.SnapshotChunkSize)
-	if task.isBusy || len(chunks) == 0 {
+	if len(chunks) == 0 {
 		return
 	}
 	// No later reading of the limits can interrupt the job that builds the indexes.
@@ -156,19 +181,21 @@ func (r *Replica) storeChunks(task *receiveTask) {
 	}
 	task.isComplete = includesLastChunk(chunks)
 	var restoreErr error
-	r.runStep(&task.job, func() error {
-		for _, chunk := range chunks {
-			if restoreErr = task.state.RestoreChunk(chunk.data); restoreErr == nil && chunk.isLast {
-				restoreErr = task.state.CheckRestored()
+	r.runStep(&task.job, func() (err error) {
+		r.options.Runner.RunTasks(2, func(number int) {
+			if number == 0 {
+				restoreErr = task.restoreChunks(chunks, r.options.Runner)
+				return
 			}
-			if restoreErr != nil {
-				return nil //nolint:nilerr // An invalid chunk ends the transfer, not the node.
+			for index := 0; index < len(chunks) && err == nil; index++ {
+				err = task.file.writeChunk(r.options.Store, metadata, chunks[index].data, false)
 			}
-			if err := task.file.writeChunk(r.options.Store, metadata, chunk.data, chunk.isLast); err != nil {
-				return err
-			}
+		})
+		// An invalid chunk ends the transfer, not the node.
+		if err == nil && restoreErr == nil && includesLastChunk(chunks) {
+			err = task.file.writeChunk(r.options.Store, metadata, nil, true)
 		}
-		return nil
+		return err
 	}, func(err error) {
 		switch {
 		case r.checkFailure(err):
@@ -181,6 +208,7 @@ func (r *Replica) storeChunks(task *receiveTask) {
 			r.installSnapshot(task, metadata)
 		default:
 			task.markStored(chunks)
+			task.allocatedSize = task.state.GetMemoryUsage()
 			task.jobChunkCount = r.computeJobChunkCount(&task.job, len(chunks))
 			responder.sendResponse(task.nextSequence-1, false)
 		}
@@ -192,7 +220,8 @@ func (r *Replica) installSnapshot(task *receiveTask, metadata raft.SnapshotMetad
 		r.abandonWrites()
 		// The task's clean-up frees the old state, away from the event loop.
 		r.state, task.state = task.state, r.state
-		r.snapshots.newestIndex = metadata.Index
+		r.snapshots.newestIndex, r.snapshots.earlierApplyCost = metadata.Index, 0
+		r.isStateDropped, r.memoryGuard.hasReportedShortage = false, false
 	}
 	r.endReceive()
 }
@@ -227,5 +256,5 @@ func (r *Replica) advanceReceiver() clock.Instant {
 		return clock.Never
 	}
 	r.storeChunks(task)
-	return task.deadline
+	return min(task.deadline, task.ticket.GetSubmitTime(r.now))
 }

@@ -41,14 +41,14 @@ func TestTakeoverCompletesSnapshotWhoseLastStepOutlastsElectionTimeout(t *testin
 		leader.core.ReleaseLeadership(leader.id, raft.EventReleaseOnHigherTerm)
 		runShard(shard, 2*time.Second)
 		require.Len(t, executor.heldJobs, 1)
-		term := leader.GetStatus().Term
+		term, snapshotIndex := leader.GetStatus().Term, follower.receiver.current.metadata.Index
 
 		runShard(shard, stepDuration)
 		require.Len(t, executor.heldJobs, 1, "the snapshot was sent again")
 		executor.isHolding = false
 		executor.heldJobs[0]()
 		runShard(shard, 5*time.Millisecond)
-		require.GreaterOrEqual(t, follower.GetStatus().AppliedIndex, leader.core.GetLogBase())
+		require.GreaterOrEqual(t, follower.GetStatus().AppliedIndex, snapshotIndex)
 		runShard(shard, 3*time.Second)
 		require.Positive(t, leader.GetStatus().LeaseRemaining)
 		require.Equal(t, expectsElection, leader.GetStatus().Term > term)

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 )
 
 // One disk job of a transfer reads or writes about chunksPerJob times Options.SnapshotChunkSize. A lagging event loop starts
@@ -81,22 +82,20 @@ func (r *Replica) advanceSenders() clock.Instant {
 	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
 		// A follower that has installed this snapshot may already need a newer one.
 		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.CanContinueSnapshot(sender.message.To) ||
-			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Metadata.Index) || sender.isRejected && r.now >= sender.resendTime
+			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Metadata.Index) || sender.isRejected && r.now >= sender.resendTime ||
+			!sender.isPipelined && r.snapshots.adoptedIndex != sender.message.Snapshot.Metadata.Index && !r.canContinueFrom(sender.message.Snapshot.Metadata.Index)
 		if isObsolete = isObsolete || r.isStateDisputed(); isObsolete {
 			r.endJob(&sender.job)
 		}
 		return isObsolete
 	})
-	// The election leaves time to write the snapshot that its winner must send.
-	if r.core.ExpectsSnapshotForTakeover() && r.snapshots.newestIndex < r.core.GetLogBase() {
-		r.snapshots.isRequested = true
-	}
-	if !r.core.IsLeader() || r.isStateDisputed() {
+	r.options.Store.PinEntries(r.core.GetPinnedIndex())
+	if !r.core.IsLeader() {
 		return clock.Never
 	}
 	membership, _ := r.core.GetMembership()
 	for _, member := range membership {
-		if r.core.NeedsSnapshot(member.ID) && r.findSender(member.ID) == nil {
+		if r.core.IsBehindLog(member.ID) && r.findSender(member.ID) == nil && !r.sendStoredLog(member.ID) && !r.isStateDisputed() {
 			r.startSender(member.ID)
 		}
 	}
@@ -109,7 +108,7 @@ func (r *Replica) advanceSenders() clock.Instant {
 		if !sender.isRejected {
 			r.advanceSender(sender)
 		}
-		if sender.resendTime > r.now {
+		if deadline = min(deadline, sender.ticket.GetSubmitTime(r.now)); sender.resendTime > r.now {
 			deadline = min(deadline, sender.resendTime)
 		}
 	}
@@ -122,8 +121,10 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 	if r.now >= sender.resendTime && r.core.HasPeerAcknowledged(peer, sender.round) {
 		sender.sentCount = 0
 	}
-	for sender.sentCount < len(sender.chunks) &&
-		(sender.sentCount == 0 || sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < r.core.GetWindowSize(peer)) {
+	isAdmitted := r.admitSender(sender)
+	// Until its turn, a transfer only keeps the follower from abandoning it.
+	for sender.sentCount < len(sender.chunks) && (isAdmitted || r.now >= sender.resendTime) &&
+		(sender.sentCount == 0 || isAdmitted && sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < r.core.GetWindowSize(peer)) {
 		message, payload, chunk := sender.message, *sender.message.Snapshot, sender.chunks[sender.sentCount]
 		payload.Sequence, payload.Data, payload.IsLast = payload.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
 		message.Snapshot = &payload
@@ -139,6 +140,15 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 	}
 }
 
+// admitSender reports whether sender may use its window. It asks for its turn only after the follower has had its own,
+// so that no two hosts wait for each other.
+func (r *Replica) admitSender(sender *snapshotSender) bool {
+	payload := sender.message.Snapshot
+	payload.CopyCount = r.core.CountCurrentCopies()
+	return !sender.isPipelined || !r.isBulk(payload.MemorySize) ||
+		sender.ticket.Submit(r.options.Host, r.describeTransfer(schedule.ResourceDisk, payload)) == schedule.Admitted
+}
+
 // postponeResend waits for at least the window's period, so that a resend starts with the smallest window.
 func (r *Replica) postponeResend(sender *snapshotSender) {
 	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, r.core.GetWindowPeriod(sender.message.To)))
@@ -150,6 +160,9 @@ func (r *Replica) findOldestJobStart() clock.Instant {
 	if task := r.snapshots.current; task != nil && task.isBusy && r.snapshots.isRequested {
 		start = task.stepStart
 	}
+	if jobs := r.logSender.jobs; len(jobs) > 0 {
+		start = min(start, jobs[0].startTime)
+	}
 	for _, sender := range r.senders {
 		if sender.isBusy {
 			start = min(start, sender.stepStart)
@@ -158,24 +171,29 @@ func (r *Replica) findOldestJobStart() clock.Instant {
 	return start
 }
 
+// startSender sends the adopted snapshot, however old it is. Only damage to it or to the log after it requires a new one.
 func (r *Replica) startSender(peer raft.NodeID) {
 	index := r.snapshots.adoptedIndex
-	if base := r.core.GetLogBase(); index < base || r.snapshots.isAdoptedDamaged() {
-		r.snapshots.isRequested = true
+	if !r.canContinueFrom(index) || r.snapshots.isAdoptedDamaged() {
+		r.snapshots.isRequested, r.snapshots.isAwaited = true, true
 		if task := r.snapshots.current; task != nil {
 			index = task.metadata.Index
 			if task.hasAdvanced {
 				r.core.ReportSnapshotActivity(peer)
 			}
 		}
-		r.core.ReportSnapshotProgress(peer, max(index, base), 0)
+		r.core.ReportSnapshotProgress(peer, max(index, r.core.GetLogBase()), 0)
 		return
 	}
 	r.core.ReportSnapshotProgress(peer, index, 0)
 	r.transferCount++
 	sender := &snapshotSender{resendTime: beginning, message: raft.Message{
 		Type: raft.MessageSnapshot, From: r.options.ID, To: peer, Term: r.core.GetTerm(),
-		Snapshot: &raft.SnapshotChunk{TransferNumber: r.transferCount, Metadata: raft.SnapshotMetadata{Position: raft.Position{Index: index}}},
+		Snapshot: &raft.SnapshotChunk{
+			TransferNumber: r.transferCount, Metadata: raft.SnapshotMetadata{Position: raft.Position{Index: index}},
+			// The state may have shrunk since the snapshot.
+			MemorySize: max(r.measureCopySize(), r.options.Store.GetSnapshotSize()),
+		},
 	}}
 	sender.cleanUp = func() {
 		if sender.reader != nil {

@@ -51,7 +51,7 @@ func TestLogForStalledFollowerIsBoundedAndThenDropped(t *testing.T) {
 	shard[2].jobDuration = time.Hour
 	for range 30 {
 		offerWrites(leader, leader, time.Second)
-		require.LessOrEqual(t, measureLog(), 16*leader.options.RetainedLogSize+2*int(leader.options.Store.GetSnapshotSize()))
+		require.LessOrEqual(t, measureLog(), 16*leader.options.RetainedLogSize+2*maxWindowSize)
 	}
 	runShard(shard, 31*time.Second)
 	require.LessOrEqual(t, measureLog(), leader.options.RetainedLogSize)

@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
 const testStateSize = testKeyCount * testValueSize
@@ -96,27 +93,4 @@ func TestOverdueSnapshotThrottlesWrites(t *testing.T) {
 	task.isBusy = false
 	n.runFor(100 * time.Millisecond)
 	n.writeValue()
-}
-
-func TestDebitsMakeASnapshotDueLongBeforeTheirSizeDoes(t *testing.T) {
-	n := startTestNodes(t, 1)[0]
-	n.runFor(time.Minute)
-	proposeCommand := func(command *kv.Command) {
-		for encoded := kv.AppendCommand(nil, command); n.ProposeCommand(encoded, n) != nil; {
-			n.runFor(5 * time.Millisecond)
-		}
-	}
-	const stateSize = requestWeight * minRequestCount / 2
-	for index := range stateSize / testValueSize {
-		proposeCommand(&kv.Command{Op: kv.OpSet, Keys: [][]byte{fmt.Append(nil, index)}, Values: [][]byte{make([]byte, testValueSize)}})
-	}
-	n.runFor(time.Second)
-	appliedIndex := n.core.GetStatus().AppliedIndex
-	n.runUntil(time.Minute, func() bool { return n.RequestSnapshot(appliedIndex) >= appliedIndex })
-	debitCount := 0
-	for ; n.hasNoSnapshotTask(); debitCount++ {
-		proposeCommand(&kv.Command{Op: kv.OpDebit, Keys: [][]byte{{'k'}}, RequestID: fmt.Append(nil, debitCount), Amount: 1, Retention: time.Hour})
-	}
-	require.GreaterOrEqual(t, debitCount, minRequestCount)
-	require.Less(t, n.getLogSize(), int64(stateSize/2))
 }

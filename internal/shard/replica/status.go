@@ -91,7 +91,7 @@ func (r *Replica) GetStatus() Status {
 		LeasePromise:     r.core.GetLeasePromise(),
 		ServingRemaining: r.core.GetServingRemaining(r.options.Clock.Now()),
 		KeyCount:         r.state.CountKeys(), HoldCount: r.state.CountHolds(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetDataSize(),
-		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
+		StateHash: r.getCurrentHash().hash, Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(), IsSuperseded: r.core.IsDirectorySuperseded(),
 		FeatureVersion: r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
@@ -120,9 +120,9 @@ func (r *Replica) GetStatus() Status {
 func logEvent(logger *slog.Logger, event raft.Event) {
 	level := slog.LevelInfo
 	switch event.Kind {
-	case raft.EventEntriesRelayed, raft.EventConfirmedByPeers, raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
+	case EventStoredLogRead, raft.EventEntriesRelayed, raft.EventConfirmedByPeers, raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
 		level = slog.LevelDebug
-	case raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
+	case EventStateDropped, raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
 		level = slog.LevelWarn
 	}
 	if logger.Enabled(context.Background(), level) {

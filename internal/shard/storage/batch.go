@@ -59,6 +59,14 @@ func decodeBatch(payload []byte) (batch, error) {
 	return b, fields.Finish()
 }
 
+// getFirstIndex returns the index of the first entry, or 0 if there is none.
+func (b *batch) getFirstIndex() raft.Index {
+	if len(b.entries) == 0 {
+		return 0
+	}
+	return b.entries[0].Index
+}
+
 // getLastIndex returns the index of the last entry, or 0 if there is none.
 func (b *batch) getLastIndex() raft.Index {
 	if len(b.entries) == 0 {

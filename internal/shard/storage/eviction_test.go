@@ -32,7 +32,7 @@ func TestLoadKeepsAtMostMaxReplaySize(t *testing.T) {
 			node.options.RecoveryID, node.acknowledged.State.IsRecovering = recoveryID, recoveryID != ""
 			store, err := Open(node.options)
 			require.NoError(t, err)
-			contents, err := store.LoadContents(func([]byte) error { return nil })
+			contents, err := store.LoadContents(func([][]byte) error { return nil })
 			require.NoError(t, err)
 			require.LessOrEqual(t, measureData(contents.Entries[:contents.Commit-contents.Snapshot.Index]), node.options.MaxReplaySize)
 			evictionCount += len(contents.evictedBatches)

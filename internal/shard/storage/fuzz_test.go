@@ -113,7 +113,7 @@ func FuzzFileWithValidChecksums(f *testing.F) {
 				return Contents{}, err
 			}
 			defer store.Close()
-			return store.LoadContents(func([]byte) error { return nil })
+			return store.LoadContents(func([][]byte) error { return nil })
 		}
 		expected, err := loadContents()
 		if errors.Is(err, ErrUnknownVersion) || errors.Is(err, ErrForeignDirectory) {

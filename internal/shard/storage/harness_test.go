@@ -102,8 +102,10 @@ func (n *testNode) openAndLoad() (Contents, error) {
 	}
 	n.store = store
 	var restored [][]byte
-	contents, err := store.LoadContents(func(chunk []byte) error {
-		restored = append(restored, bytes.Clone(chunk))
+	contents, err := store.LoadContents(func(chunks [][]byte) error {
+		for _, chunk := range chunks {
+			restored = append(restored, bytes.Clone(chunk))
+		}
 		return nil
 	})
 	if index := contents.Snapshot.Index; index > 0 && !slices.EqualFunc(makeSnapshotChunks(index), restored, bytes.Equal) {

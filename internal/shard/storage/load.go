@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -24,19 +23,19 @@ type Contents struct {
 func (c *Contents) getLastIndex() raft.Index { return c.Snapshot.Index + raft.Index(len(c.Entries)) }
 
 // LoadContents verifies and returns everything that is stored, and passes the chunks of the snapshot to
-// restoreChunk; a chunk is valid only during that call. It blocks. Call it once, before AppendWrite.
+// restoreChunks; they are valid only during that call. It blocks. Call it once, before AppendWrite.
 //
 // Damage sets State.IsRecovering. If the snapshot proves damaged after some chunks were delivered,
 // Contents.Snapshot is zero and the caller drops what it restored.
-func (s *Store) LoadContents(restoreChunk func(chunk []byte) error) (contents Contents, err error) {
+func (s *Store) LoadContents(restoreChunks func(chunks [][]byte) error) (contents Contents, err error) {
 	err = s.runUnlessClosed(func() error {
-		contents, err = s.readContents(restoreChunk)
+		contents, err = s.readContents(restoreChunks)
 		return err
 	})
 	return contents, err
 }
 
-func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, error) {
+func (s *Store) readContents(restoreChunks func(chunks [][]byte) error) (Contents, error) {
 	m := s.manifest.Load()
 	names, err := s.directory.List()
 	if err != nil {
@@ -51,11 +50,12 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err := replay.recordIfDamage(s.checkUnlistedSegments(names, m)); err != nil {
 		return Contents{}, err
 	}
-	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunk)
+	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunks)
 	if err != nil {
 		return Contents{}, err
 	}
 	contents := replay.buildContents(snapshot)
+	s.log.storedCommit = contents.Commit
 	if err := s.replayGrant(replay, &contents); err != nil {
 		return Contents{}, err
 	}
@@ -77,7 +77,7 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
 	} else {
-		err = s.resumeLog(replay)
+		err = s.resumeLog(replay, names)
 	}
 	if err != nil {
 		return Contents{}, err
@@ -117,46 +117,14 @@ func (s *Store) hasFirstBatch(sequence uint64) (bool, error) {
 	return first.kind == sectorValid, err
 }
 
-// restoreSnapshot delivers the snapshot that the newest batch names. If that is damaged, it records
-// the damage in replay and returns the zero value.
-func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreChunk func(chunk []byte) error) (raft.SnapshotMetadata, error) {
-	position := replay.newest.snapshot
-	if position.Index == 0 || s.manifest.Load().isIndexInvalid(position.Index) {
-		return raft.SnapshotMetadata{}, nil
-	}
-	name := formatSnapshotName(position.Index)
-	reader, err := s.openSnapshotFile(name)
-	if err != nil {
-		return raft.SnapshotMetadata{}, replay.recordIfDamage(err)
-	}
-	defer reader.Close()
-	if reader.metadata.Position != position {
-		replay.recordDamage(formatDamage("%s ends at %+v instead of %+v", name, reader.metadata.Position, position))
-		return raft.SnapshotMetadata{}, nil
-	}
-	reader.records.buffer = buffer.selectBuffer(reader.records.size, reader.records.buffer)
-	var chunk []byte
-	for {
-		chunk, err = reader.ReadChunk(chunk)
-		if errors.Is(err, io.EOF) {
-			s.snapshots.addFile(snapshotFile{position, reader.records.size})
-			s.snapshotSize.Store(reader.records.size)
-			return reader.metadata, nil
-		}
-		if err != nil {
-			return raft.SnapshotMetadata{}, replay.recordIfDamage(err)
-		}
-		if err := restoreChunk(chunk); err != nil {
-			return raft.SnapshotMetadata{}, err
-		}
-	}
-}
-
 // resumeLog continues an undamaged log. It durably erases the sectors of a torn batch before any
 // new batch is written, so that the two can never mix. A crash meanwhile leaves a torn batch again.
-func (s *Store) resumeLog(replay *logReplay) error {
+func (s *Store) resumeLog(replay *logReplay, names []string) error {
 	activeIndex := slices.Index(replay.segments, replay.tailSegment)
 	s.log.segments, s.log.activeIndex = replay.segments, activeIndex
+	if !replay.hasDiscardedLog {
+		s.log.retained = s.manifest.Load().findRetainedSegments(names)
+	}
 	for _, writable := range replay.segments[activeIndex:] {
 		file, err := s.directory.Open(writable.getName())
 		if err != nil {
@@ -200,7 +168,7 @@ func (s *Store) finishLoad(contents *Contents) error {
 	err = s.updateManifest(func(m *manifest) {
 		m.isRestoredCopy = m.isRestoredCopy && contents.State.IsRecovering
 		m.isSealed, m.stampChangeTime, m.recoveryID = false, stampChangeTime, s.options.RecoveryID
-		m.uncertainEnd = s.uncertainEnd
+		m.uncertainEnd, m.retained = s.uncertainEnd, slices.Clone(s.log.retained)
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})
 	if err != nil {
@@ -223,7 +191,7 @@ func (s *Store) disposeUnlistedFiles(snapshotIndex raft.Index) error {
 	for _, name := range names {
 		var err error
 		switch {
-		case m.listsSegment(name) || name == formatSnapshotName(snapshotIndex):
+		case m.listsSegment(name) || s.log.retainsFile(name) || name == formatSnapshotName(snapshotIndex):
 		case isDataName(name) && m.setsAsideUnlisted:
 			newName := damagedPrefix + m.directoryID.String()[:8] + "-" + name
 			s.options.Logger.Warn("setting a file aside", "file", name, "new_name", newName)

@@ -30,7 +30,7 @@ func TestLargeSnapshotIsRestoredAcrossLoadBuffers(t *testing.T) {
 	writer, err := node.store.CreateSnapshot(*write.Snapshot)
 	require.NoError(t, err)
 	var expected, actual []byte
-	for index, size := range []int{1, transferSize, loadBufferSize + 1, loadBufferSize} {
+	for index, size := range []int{1, transferSize, loadBufferSize + 1, loadBatchSize, loadBufferSize} {
 		chunk := bytes.Repeat([]byte{byte(index + 1)}, size)
 		expected = append(expected, chunk...)
 		require.NoError(t, writer.WriteChunk(chunk))
@@ -42,8 +42,8 @@ func TestLargeSnapshotIsRestoredAcrossLoadBuffers(t *testing.T) {
 	store, err := Open(node.options)
 	require.NoError(t, err)
 	defer store.Close()
-	contents, err := store.LoadContents(func(chunk []byte) error {
-		actual = append(actual, chunk...)
+	contents, err := store.LoadContents(func(chunks [][]byte) error {
+		actual = append(actual, bytes.Join(chunks, nil)...)
 		return nil
 	})
 	require.NoError(t, err)

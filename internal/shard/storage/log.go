@@ -34,9 +34,15 @@ type logWriter struct {
 	err error
 
 	// These fields describe the synced log.
-	state     raft.HardState
-	snapshot  raft.Position
-	lastIndex raft.Index
+	state                   raft.HardState
+	snapshot                raft.Position
+	lastIndex, storedCommit raft.Index
+
+	// retained precedes segments, and pinnedIndex is the argument of PinEntries (retention.go).
+	retained    []retainedSegment
+	pinnedIndex raft.Index
+	// firstVerifiedSequence is that of the first segment that the load has read.
+	firstVerifiedSequence uint64
 
 	// writeTime is the time that the newest batch records, and explainedTime the last one that is synced or announced.
 	writeTime, explainedTime atomic.Int64
@@ -65,16 +71,18 @@ type pendingBatch struct {
 	recoveryCause string
 	adopted       snapshotFile
 	lastIndex     raft.Index
+	storedCommit  raft.Index
 	discardsLog   bool
 	// replacesEpoch is true if the discarded log must be set aside (replaced.go).
 	replacesEpoch bool
-	// maxIndex is that of the batch's own entries.
-	maxIndex raft.Index
+	// minIndex and maxIndex are those of the batch's own entries.
+	minIndex, maxIndex raft.Index
 }
 
 func (w *logWriter) startWriter(store *Store, contents *Contents) {
 	w.store, w.onWritten = store, w.finishWrite
 	w.state, w.snapshot, w.lastIndex = contents.State, contents.Snapshot.Position, contents.getLastIndex()
+	w.storedCommit, w.firstVerifiedSequence = min(contents.Commit, w.storedCommit), w.segments[0].sequence
 }
 
 // AppendWrite makes write durable, atomically, and then calls done on the event loop. It never blocks, and
@@ -137,7 +145,7 @@ func (s *Store) endStep(err error) error {
 
 // prepareBatch validates and completes b, and sets w.pending. snapshot is nil unless the batch adopts one.
 func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) error {
-	pending := pendingBatch{state: b.state, lastIndex: w.lastIndex, discardsLog: b.discardsLog, maxIndex: b.getLastIndex()}
+	pending := pendingBatch{state: b.state, lastIndex: w.lastIndex, discardsLog: b.discardsLog, minIndex: b.getFirstIndex(), maxIndex: b.getLastIndex()}
 	if snapshot != nil {
 		b.snapshot = snapshot.Position
 		var found bool
@@ -162,7 +170,7 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 			}
 		}
 	}
-	pending.recoveryCause = b.recoveryCause
+	pending.recoveryCause, pending.storedCommit = b.recoveryCause, b.computeStoredCommit(pending.lastIndex)
 	w.pending = pending
 	return nil
 }
@@ -212,6 +220,7 @@ func (w *logWriter) rollOver() {
 	sealed.file = nil
 	w.activeIndex++
 	w.offset, w.getActive().firstBatch = firstBatchOffset, w.nextBatch
+	w.trimRetainedSegments()
 }
 
 func (w *logWriter) finishBatch(err error) {
@@ -241,7 +250,7 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	w.explainedTime.Store(w.writeTime.Load())
 	w.nextBatch++
 	w.averageBatchSize += (size - w.averageBatchSize) / batchSizeWeightDivisor
-	w.state, w.lastIndex = synced.state, synced.lastIndex
+	w.state, w.lastIndex, w.storedCommit = synced.state, synced.lastIndex, max(w.storedCommit, synced.storedCommit)
 	if synced.recoveryCause != w.store.GetRecoveryCause() {
 		w.store.setRecoveryCause(synced.recoveryCause)
 	}
@@ -256,7 +265,10 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 		w.removeFiles(w.store.snapshots.dropFilesBefore(w.snapshot.Index))
 	}
 	w.store.logSize.Add(size)
-	updateMaxIndexes(w.segments[:w.activeIndex+1], synced.discardsLog, synced.maxIndex)
+	recordEntries(w.segments[:w.activeIndex+1], synced.discardsLog, synced.minIndex, synced.maxIndex, w.offset)
+	if synced.discardsLog {
+		w.releaseRetainedSegments(len(w.retained))
+	}
 	for w.obsoleteCount < w.activeIndex && w.segments[w.obsoleteCount].maxIndex <= w.snapshot.Index {
 		w.obsoleteCount++
 	}

@@ -21,7 +21,7 @@ type maintenance struct {
 	isJobRunning bool
 	// obsoleteCount is the number of leading segments that hold nothing beyond the snapshot.
 	obsoleteCount int
-	// spares are unlisted segments, oldest first.
+	// spares are unlisted segments that are not retained, oldest first.
 	spares       []segmentRecord
 	nextSequence uint64
 	// averageBatchSize is a moving average of the disk bytes of a batch.
@@ -99,9 +99,10 @@ func (w *logWriter) captureProgress() func(*manifest) {
 func (w *logWriter) unlistObsoleteSegments() {
 	count, firstBatch, recordProgress := w.obsoleteCount, w.segments[w.obsoleteCount].firstBatch, w.captureProgress()
 	replacedFiles, replacedCount := listReplacedFiles(w.segments[:count])
+	retained := appendSegmentsWithEntries(slices.Clone(w.retained), w.segments[:count])
 	w.runJob(func() error {
 		err := w.store.updateManifest(func(m *manifest) {
-			m.segments, m.firstBatch = m.segments[count:], firstBatch
+			m.segments, m.firstBatch, m.retained = m.segments[count:], firstBatch, retained
 			m.addPendingRenames(replacedFiles)
 			recordProgress(m)
 		})
@@ -111,11 +112,15 @@ func (w *logWriter) unlistObsoleteSegments() {
 		return w.store.completeRenames()
 	}, func() {
 		for _, obsolete := range w.segments[replacedCount:count] {
-			w.spares = append(w.spares, obsolete.segmentRecord)
+			if obsolete.minIndex == 0 {
+				w.spares = append(w.spares, obsolete.segmentRecord)
+			}
 		}
+		w.retained = appendSegmentsWithEntries(w.retained, w.segments[:count])
 		w.segments = slices.Delete(w.segments, 0, count)
 		w.activeIndex -= count
 		w.obsoleteCount -= count
+		w.trimRetainedSegments()
 		w.removeSurplusSpares()
 	})
 }

@@ -49,6 +49,8 @@ type manifest struct {
 	sealedCommit raft.Position
 	// uncertainEnd is the last entry at the last start that may have lost the knowledge of a commit (stored_commit.go).
 	uncertainEnd raft.Position
+	// retained precedes segments (retention.go).
+	retained []retainedSegment
 }
 
 // segmentRecord describes one log segment.
@@ -82,6 +84,7 @@ var taggedManifestFields = wire.TaggedFields[manifest]{
 	wire.NewUintField(8, math.MaxInt64, func(m *manifest) *raft.Index { return &m.uncertainEnd.Index }),
 	wire.NewUintField(9, math.MaxInt64, func(m *manifest) *raft.Term { return &m.uncertainEnd.Term }),
 	wire.NewBoolField(10, func(m *manifest) *bool { return &m.isLogEndUnproved }),
+	wire.NewRepeatedField(11, func(m *manifest) *[]retainedSegment { return &m.retained }, retainedSegmentFields),
 }
 
 func (m *manifest) appendFields(buffer []byte) []byte {

@@ -123,6 +123,7 @@ func (s *Store) inspectDirectory() error {
 	}
 	repairCause := s.manifest.Load().repairCause
 	s.openState, s.namedGrantAtOpen = newest.state, newest.grant.id != 0
+	s.storedSize = s.measureStoredSize(m, newest.snapshot.Index)
 	s.openState.IsRecovering = newest.state.IsRecovering || repairCause != ""
 	s.setRecoveryCause(cmp.Or(repairCause, newest.recoveryCause))
 	return s.lockBootRecord()

@@ -42,11 +42,12 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 	lastBatch := s.log.nextBatch - 1
 	s.bootRecord.raiseSyncedBatch(lastBatch)
 	first := s.log.segments[0]
-	first.maxIndex = contents.getLastIndex()
+	first.maxIndex, s.log.storedCommit = contents.getLastIndex(), contents.Commit
+	first.addBatch((&batch{entries: contents.Entries}).getFirstIndex(), s.log.offset)
 	return s.updateManifest(func(m *manifest) {
 		m.addPendingRenames(replacedFiles)
 		m.repairCause, m.setsAsideUnlisted, m.stampChangeTime = "", setsAside, stampChangeTime
-		m.invalidIndex = 0
+		m.invalidIndex, m.retained = 0, nil
 		m.firstBatch, m.syncedBatch, m.state = batchNumber, lastBatch, contents.State
 		m.segments = []segmentRecord{first.segmentRecord}
 	})

@@ -29,6 +29,8 @@ type logReplay struct {
 	tailOffset  int64
 	entries     []raft.Entry
 	logSize     int64
+	// hasDiscardedLog is true if a batch of the prefix has discarded the log, and so the retained segments.
+	hasDiscardedLog bool
 	// writeTime is that of the last complete batch.
 	writeTime int64
 
@@ -139,7 +141,8 @@ func (r *logReplay) completeBatch(current *segment, end int64) {
 		markReplaced(r.segments[:len(r.segments)-1], r.last.snapshot, decoded.snapshot.Term.GetEpoch())
 	}
 	r.applyEntries(&decoded, number)
-	updateMaxIndexes(r.segments, decoded.discardsLog, decoded.getLastIndex())
+	recordEntries(r.segments, decoded.discardsLog, decoded.getFirstIndex(), decoded.getLastIndex(), end)
+	r.hasDiscardedLog = r.hasDiscardedLog || decoded.discardsLog
 	r.last, r.nextBatch, r.tailSegment, r.tailOffset, r.tornSegment = decoded, number+1, current, end, nil
 }
 
@@ -171,15 +174,16 @@ func (r *logReplay) truncateEntries(keptCount int) {
 	r.entries, r.batchNumbers, r.evictedCount = r.entries[:keptCount], r.batchNumbers[:keptCount], min(r.evictedCount, keptCount)
 }
 
-// updateMaxIndexes accounts for a batch that was written to the last of segments.
-func updateMaxIndexes(segments []*segment, discardsLog bool, maxIndex raft.Index) {
+// recordEntries accounts for a batch that ends at endOffset in the last of segments. Both indexes are 0 if it has no entries.
+func recordEntries(segments []*segment, discardsLog bool, minIndex, maxIndex raft.Index, endOffset int64) {
 	if discardsLog {
 		for _, earlier := range segments {
-			earlier.maxIndex = 0
+			earlier.minIndex, earlier.maxIndex = 0, 0
 		}
 	}
 	last := segments[len(segments)-1]
 	last.maxIndex = max(last.maxIndex, maxIndex)
+	last.addBatch(minIndex, endOffset)
 }
 
 // buildContents joins the prefix to the snapshot that was restored. After damage the two may be

@@ -28,6 +28,7 @@ type segment struct {
 	firstBatch uint64
 	// maxIndex is the highest entry index written to the segment since the log was last discarded.
 	maxIndex raft.Index
+	entryExtent
 	// replacedFiles are set aside when the segment is unlisted (replaced.go).
 	replacedFiles []replacedFile
 }

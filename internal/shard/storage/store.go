@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -109,6 +110,8 @@ type Options struct {
 	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
 	// two blocks. 0 selects DefaultSegmentSize.
 	SegmentSize int64
+	// MinStoredLogSize is the least size to which obsolete segments are retained for followers. With 0, the snapshot's size decides.
+	MinStoredLogSize int64
 	// MaxReplaySize, unless 0, bounds the bytes of committed commands that LoadContents keeps in memory.
 	MaxReplaySize int64
 	// FeatureVersion is the highest that the node supports. nil selects raft.NewestFeatureVersion.
@@ -119,7 +122,8 @@ type Options struct {
 	SharedLogFS vfs.FS
 	// CheckpointSize is the size of the records in a shared log at which the own log gets their entries. 0 selects 64 KiB.
 	CheckpointSize int
-	// WriteObserver and Logger may be nil.
+	// Runner, WriteObserver and Logger may be nil.
+	Runner        parallel.Runner
 	WriteObserver WriteObserver
 	Logger        *slog.Logger
 }
@@ -130,6 +134,7 @@ type Store struct {
 	directory        vfs.Directory
 	openState        raft.HardState
 	namedGrantAtOpen bool
+	storedSize       int64
 	snapshots        snapshotCatalog
 
 	// bootRecord is that of the current DirectoryID.
@@ -204,14 +209,6 @@ func (s *Store) setRecoveryCause(cause string) { s.recoveryCause.Store(&cause) }
 
 // GetLogSize returns the disk bytes of log written since the current snapshot was adopted.
 func (s *Store) GetLogSize() int64 { return s.logSize.Load() }
-
-// GetSegmentBytes returns the size of the log's files, which LoadContents reads in full.
-func (s *Store) GetSegmentBytes() (size int64) {
-	for _, record := range s.manifest.Load().segments {
-		size += record.size
-	}
-	return size
-}
 
 // GetSnapshotSize returns the file size of the adopted snapshot.
 func (s *Store) GetSnapshotSize() int64 { return s.snapshotSize.Load() }

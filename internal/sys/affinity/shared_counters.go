@@ -9,14 +9,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 )
 
 // SharedCounters is the content of the shared memory.
 type SharedCounters struct {
 	// RequestLoad is the weighted number of requests that the nodes have answered.
 	RequestLoad atomic.Uint64
-	// NextLoadTime is the raw clock.Instant from which the next node may load its data.
-	NextLoadTime atomic.Int64
+	Schedule    schedule.Table
 }
 
 const (

@@ -1,0 +1,62 @@
+package replica
+
+import "time"
+
+// A restart replays the log after the snapshot, on one CPU. Snapshots keep that below a bound, which is proportional to
+// the state, so that they write a fixed number of bytes for each command (journal/restart-time.md). The time is an estimate
+// from counts, because a measured one would include pauses and the cold caches of a lightly loaded node.
+
+const (
+	// The bound is a second for each stateSizePerSecond bytes of memory, and at least minReplayBound.
+	stateSizePerSecond = 600 << 20
+	minReplayBound     = time.Second
+	// A snapshot starts at half of the bound, times snapshotter.thresholdFactor, and is paced to be complete at the bound.
+	// One that starts within the last 1/lateStartDivisor, as after a restart, is not paced.
+	lateStartDivisor = 5
+	// Such snapshots cover at most maxStateRate bytes of memory a second. A bulk load exceeds the bound while it lasts,
+	// instead of giving half of its time to snapshots.
+	maxStateRate = 128 << 20
+
+	// These are the costs of the log itself. kv.State.GetApplyCost has those of its commands.
+	replayEntryCost   = time.Microsecond
+	replayLogByteCost = time.Nanosecond
+)
+
+// divideStateSize returns the time for the memory of the state at rate bytes a second.
+func (r *Replica) divideStateSize(rate float64) time.Duration {
+	return time.Duration(float64(r.measureCopySize()) / rate * float64(time.Second))
+}
+
+func (r *Replica) computeReplayBound() time.Duration {
+	return max(r.divideStateSize(stateSizePerSecond), minReplayBound)
+}
+
+// estimateReplayTime returns the time that a restart would need for the log after the adopted snapshot.
+func (r *Replica) estimateReplayTime() time.Duration {
+	applied, _ := r.core.GetUnappliedRange()
+	entryCount := applied - min(applied, r.snapshots.newestIndex)
+	return r.snapshots.earlierApplyCost + r.state.GetApplyCost() + time.Duration(entryCount)*replayEntryCost + time.Duration(r.getLogSize())*replayLogByteCost
+}
+
+func (r *Replica) isReplayLong() bool {
+	return r.estimateReplayTime() >= time.Duration(float64(r.computeReplayBound()/2)*r.snapshots.thresholdFactor) &&
+		r.now >= r.snapshots.nextReplayTime
+}
+
+// replayPace spreads a snapshot over the replay time that remained at its start.
+type replayPace struct {
+	startTime, remainingTime time.Duration
+	stateSize                int64
+	isLate                   bool
+}
+
+func (r *Replica) newReplayPace() replayPace {
+	startTime, bound := r.estimateReplayTime(), r.computeReplayBound()
+	minRemainingTime := bound / lateStartDivisor
+	return replayPace{startTime, max(bound-startTime, minRemainingTime), r.measureCopySize(), bound-startTime < minRemainingTime}
+}
+
+// computeDueSize returns the bytes of the snapshot that must be written at replayTime.
+func (p *replayPace) computeDueSize(replayTime time.Duration) int64 {
+	return int64(float64(p.stateSize) * float64(replayTime-p.startTime) / float64(p.remainingTime))
+}

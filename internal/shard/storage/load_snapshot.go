@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"errors"
+	"io"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// loadBatchSize is the size of the chunks that LoadContents delivers together, while it reads the next.
+const loadBatchSize = 8 << 20
+
+// GetStoredSize returns the size of the files that LoadContents reads, as Open has found them.
+func (s *Store) GetStoredSize() int64 { return s.storedSize }
+
+func (s *Store) measureStoredSize(m *manifest, snapshotIndex raft.Index) (size int64) {
+	for _, record := range m.segments {
+		size += record.size
+	}
+	if snapshotIndex > 0 {
+		// LoadContents handles a snapshot that cannot be opened.
+		attributes, _ := s.statFile(formatSnapshotName(snapshotIndex))
+		size += attributes.Size
+	}
+	return size
+}
+
+// restoreSnapshot delivers the snapshot that the newest batch names. If that is damaged, it records
+// the damage in replay and returns the zero value.
+func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreChunks func(chunks [][]byte) error) (raft.SnapshotMetadata, error) {
+	position := replay.newest.snapshot
+	if position.Index == 0 || s.manifest.Load().isIndexInvalid(position.Index) {
+		return raft.SnapshotMetadata{}, nil
+	}
+	name := formatSnapshotName(position.Index)
+	reader, err := s.openSnapshotFile(name)
+	if err != nil {
+		return raft.SnapshotMetadata{}, replay.recordIfDamage(err)
+	}
+	defer reader.Close()
+	if reader.metadata.Position != position {
+		replay.recordDamage(formatDamage("%s ends at %+v instead of %+v", name, reader.metadata.Position, position))
+		return raft.SnapshotMetadata{}, nil
+	}
+	reader.records.buffer = buffer.selectBuffer(reader.records.size, reader.records.buffer)
+	var current, next [][]byte
+	var readErr, restoreErr error
+	for readErr == nil || len(current) > 0 {
+		s.options.Runner.RunTasks(2, func(task int) {
+			if task == 0 {
+				next, readErr = reader.ReadChunks(next, loadBatchSize)
+			} else if len(current) > 0 {
+				restoreErr = restoreChunks(current)
+			}
+		})
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			return raft.SnapshotMetadata{}, replay.recordIfDamage(readErr)
+		}
+		if restoreErr != nil {
+			return raft.SnapshotMetadata{}, restoreErr
+		}
+		current, next = next, current
+	}
+	s.snapshots.addFile(snapshotFile{position, reader.records.size})
+	s.snapshotSize.Store(reader.records.size)
+	return reader.metadata, nil
+}
+
+// ReadChunks returns the next chunks, up to about size bytes, in the memory of buffers. Its error is that of the ReadChunk after them.
+func (r *SnapshotReader) ReadChunks(buffers [][]byte, size int) (chunks [][]byte, err error) {
+	for chunks = buffers[:0]; size > 0; size -= len(chunks[len(chunks)-1]) + recordHeaderSize {
+		var chunk []byte
+		if len(chunks) < len(buffers) {
+			chunk = buffers[len(chunks)]
+		}
+		if chunk, err = r.ReadChunk(chunk); err != nil {
+			break
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks, err
+}
