@@ -21,6 +21,20 @@ Lettuce and ioredis put all requests on one connection, whose replies keep their
 **Cost.** A read of the slot of an uncertain write waits for that write, although a replica could answer it. A handover does not wait for an expired write, because it would stop the connection for the whole election.
 After one, as after any `UNCERTAIN`, that write can take effect behind a later one.
 
+## Measurements
+
+One connection sent 375 reads and 125 debits a second to 300 keys of 10 x 5 nodes, while one of five machines was paused for 7 s. Each row is one run on a busy host.
+
+| Setting | Median, ms | Slowest, ms | Errors of 3,000 |
+|---|---|---|---|
+| None | 5,135 | 8,110 | 0 |
+| `CLIENT TIMEOUT 100` | 77 | 106 | 141, of which 5 uncertain |
+| `--retry-timeout 1s`, a0636d5d | 3,609 | 5,321 | 388 |
+| The same, with expiry at the end of the retry timeout | 1,214 | 2,900 | 487 |
+| The same, also from a request's arrival | 993 | 1,049 | 522 |
+
+**Wrong guess: ending the sent write suffices.** A request behind it in its slot began a timeout of its own, because other shards' replies counted as progress.
+
 ## Checks
 
 The simulation of a slot's order runs 450 seeds with random timeouts, links and slot moves. With `--gateways`, half of the connections in chaos have a timeout. The planted defect `timeout-keeps-write` sends a write after its `TRYAGAIN`.

@@ -71,15 +71,18 @@ func (s *session) expireHead() bool {
 	return r.isAnswered
 }
 
-// outlastsOutage reports whether the retry timeout of r has ended while its shard is silent. A router would await the
-// reply to a write for routing.WriteTimeout.
+// outlastsOutage reports whether the shard of r is silent at the end of its retry timeout, or has been for that long since
+// r arrived. A router would await the reply to a write for routing.WriteTimeout.
 func (r *request) outlastsOutage() bool {
 	b := r.session.backend
-	if b.coarseTime-r.startTime < b.options.RetryTimeout || r.queue == nil || !r.isRouted && !r.queue.head.isExpired {
+	timeout := b.options.RetryTimeout
+	if b.coarseTime-(r.startTime-r.startDelay) < timeout || r.queue == nil || !r.isRouted && !r.queue.head.isExpired {
 		return false
 	}
 	index, _ := b.findShardIndex(r)
-	return b.coarseTime-b.shards[index].main.outageTime <= routing.MonitorInterval
+	routes := b.shards[index]
+	return b.coarseTime-routes.main.outageTime <= routing.MonitorInterval &&
+		(b.coarseTime-r.startTime >= timeout || routes.selectRouter(r).GetSearchDuration()+routing.SuspicionTimeout >= timeout)
 }
 
 // scheduleOverdueSessions runs in every routing.MonitorInterval of an outage.

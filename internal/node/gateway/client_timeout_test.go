@@ -72,6 +72,21 @@ func TestRetryTimeoutBoundsTheWaitForAPausedLeader(t *testing.T) {
 	}
 }
 
+func TestRepliesOfOtherShardsDoNotProlongTheRetryTimeout(t *testing.T) {
+	s, c := newTwoShardSimulation(t, time.Second)
+	s.paused = "node:2"
+	const stepCount, lateStepCount = 100, 22
+	for step := range stepCount {
+		c.inputOffset++
+		s.queueOperation(c, []routing.Class{routing.Read, routing.PlainWrite}[step%2], step%5)
+		s.queueOperation(c, routing.Read, 100)
+		c.session.RunQueue()
+		if s.runFor(routing.MonitorInterval); step >= stepCount/2 {
+			require.GreaterOrEqual(t, len(c.listOutcomes()), 2*(step-lateStepCount), "step %d", step)
+		}
+	}
+}
+
 func TestClientTimeoutEndsARequestToAllShards(t *testing.T) {
 	for _, isClosed := range []bool{false, true} {
 		s, c := newTwoShardSimulation(t, time.Second)
