@@ -82,7 +82,7 @@ def measure_copies(cluster: Cluster, flags: list[str], share: float) -> None:
     count, output = cluster.shard_count, cluster.work_directory / "copies"
     flags = [*flags, *f"--keys {int(share * count * KEYS_PER_SHARD)} --read-rate {count * READ_RATE} --write-rate {count * WRITE_RATE}".split()]
     print_steps(cluster, flags, "preload")
-    for name, workload, item_count, rate in ("holds", "--workload hold", HOLDS_PER_SHARD, 3 * HOLD_FILL_RATE), ("ids", "", IDS_PER_SHARD, 3 * ID_FILL_RATE):
+    for name, workload, item_count, rate in ("holds", "--workload hold", HOLDS_PER_SHARD, 2 * HOLD_FILL_RATE), ("ids", "", IDS_PER_SHARD, 2 * ID_FILL_RATE):
         fill = f"--warm-up 0s --zipf 0 --hot-keys 0 --read-rate 100 --write-timeout 2m {workload}"
         print_steps(cluster, flags, f"{name}: {fill} --write-rate {count * rate} --duration {share * item_count / rate:.1f}s")
 

@@ -9,6 +9,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
 )
 
+// syncInterval, in bytes, lets the disk write while further rows are formatted.
+const syncInterval = 128 << 20
+
 type outputFiles struct{ keys, holds outputFile }
 
 // outputFile is safe for concurrent use. Its blocks are in no particular order.
@@ -34,7 +37,11 @@ func (f *outputFile) writeBlock(block *rowBlock) error {
 	text := block.text.Bytes()
 	offset := f.size.Add(int64(len(text))) - int64(len(text))
 	f.itemCount.Add(block.itemCount)
-	if _, err := f.file.WriteAt(text, offset); err != nil || !f.isVerified {
+	_, err := f.file.WriteAt(text, offset)
+	if err == nil && offset/syncInterval != (offset+int64(len(text)))/syncInterval {
+		err = f.file.Sync()
+	}
+	if err != nil || !f.isVerified {
 		return err
 	}
 	clear(text)

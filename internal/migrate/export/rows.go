@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/migrate"
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -22,6 +24,10 @@ import (
 type partWriter struct {
 	snapshotPart
 	files *outputFiles
+	// An element of idleBuffers is taken for each chunk in progress.
+	idleBuffers chan *chunkBuffers
+	// overlay, unless nil, takes the records that depend on a later change.
+	overlay *backup.Overlay
 	// logStartTime is the wall time of log time 0.
 	logStartTime time.Time
 
@@ -31,15 +37,29 @@ type partWriter struct {
 	mutex       sync.Mutex
 }
 
-// writePart takes an element of idleBuffers for each chunk in progress.
-func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleBuffers chan *chunkBuffers) error {
+func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleBuffers chan *chunkBuffers) (err error) {
 	if len(part.slots) == 0 {
 		return nil
 	}
-	w := &partWriter{snapshotPart: part, files: files, generations: map[uint64]kv.Generation{}, seed: maphash.MakeSeed()}
+	w := &partWriter{snapshotPart: part, files: files, idleBuffers: idleBuffers, generations: map[uint64]kv.Generation{}, seed: maphash.MakeSeed()}
+	if part.newOverlay == nil {
+		return w.writeSnapshot(ctx, part.visitChunks)
+	}
+	overlay, err := part.newOverlay()
+	defer overlay.Close()
+	if w.overlay = overlay; err == nil {
+		err = w.writeSnapshot(ctx, part.visitChunks)
+	}
+	if w.overlay = nil; err != nil {
+		return err
+	}
+	return w.writeSnapshot(ctx, overlay.VisitChunks)
+}
+
+func (w *partWriter) writeSnapshot(ctx context.Context, visitChunks func(context.Context, func(chunk []byte) error) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	var previousKeys chan struct{}
-	err := part.visitChunks(groupCtx, func(chunk []byte) error {
+	err := visitChunks(groupCtx, func(chunk []byte) error {
 		if previousKeys == nil {
 			previousKeys = make(chan struct{})
 			close(previousKeys)
@@ -47,10 +67,10 @@ func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleB
 				return err
 			}
 		}
-		buffers, earlierKeys, ownKeys := <-idleBuffers, previousKeys, make(chan struct{})
+		buffers, earlierKeys, ownKeys := <-w.idleBuffers, previousKeys, make(chan struct{})
 		buffers.chunk, previousKeys = append(buffers.chunk[:0], chunk...), ownKeys
 		group.Go(func() error {
-			defer func() { idleBuffers <- buffers }()
+			defer func() { w.idleBuffers <- buffers }()
 			return w.writeChunk(buffers, earlierKeys, ownKeys)
 		})
 		return nil
@@ -98,6 +118,8 @@ func (w *partWriter) writeChunk(buffers *chunkBuffers, earlierKeys <-chan struct
 		switch {
 		case record.Kind != kv.RecordKey && record.Kind != kv.RecordHolds || !w.slots.Contains(record.GetSlot()):
 			return nil
+		case w.overlay.IsChanged(record.Key):
+			return w.overlay.AddRecord(&record)
 		case record.Kind == kv.RecordHolds:
 			buffers.holdRecords = append(buffers.holdRecords, record)
 			return nil
@@ -105,11 +127,11 @@ func (w *partWriter) writeChunk(buffers *chunkBuffers, earlierKeys <-chan struct
 		return w.formatKey(&record, keys, generations)
 	})
 	w.addGenerations(generations)
+	<-earlierKeys
+	close(ownKeys)
 	if err == nil {
 		err = w.files.keys.writeBlock(keys)
 	}
-	<-earlierKeys
-	close(ownKeys)
 	for index := 0; index < len(buffers.holdRecords) && err == nil; index++ {
 		err = w.formatHolds(&buffers.holdRecords[index], holds)
 	}
@@ -146,9 +168,17 @@ func (w *partWriter) formatKey(stored *kv.Record, block *rowBlock, generations m
 	return block.rows.Write(csvfile.FormatRow(record, &balance))
 }
 
+// chargesChangedKey reports whether a later change may end one of the balances of hold.
+func (w *partWriter) chargesChangedKey(hold kv.Hold) bool {
+	return slices.ContainsFunc(hold.Shares, func(share kv.HoldShare) bool { return w.overlay.IsChanged(share.Key) })
+}
+
 // formatHolds needs no mutex, because no later chunk has a key.
 func (w *partWriter) formatHolds(stored *kv.Record, block *rowBlock) error {
 	holds, err := stored.ListHolds()
+	if slices.ContainsFunc(holds, w.chargesChangedKey) {
+		return errors.Join(err, w.overlay.AddRecord(stored))
+	}
 	for _, hold := range holds {
 		block.itemCount++
 		for _, share := range hold.Shares {

@@ -24,6 +24,8 @@ type clusterState struct {
 type snapshotPart struct {
 	slots       slot.Set
 	visitChunks func(ctx context.Context, visit func(chunk []byte) error) error
+	// newOverlay, unless nil, returns the later changes of the snapshot.
+	newOverlay func() (*backup.Overlay, error)
 	// findLogStartTime takes the log time of the snapshot, and returns a wall time for log time 0 by which no key expires early.
 	findLogStartTime func(snapshotTime raft.LogTime) time.Time
 }
@@ -41,7 +43,8 @@ func NewClusterSource(options backup.Options) Source {
 		for shard := range cut.CountShards() {
 			state.parts = append(state.parts, snapshotPart{
 				slots:            cut.GetSlots(shard),
-				visitChunks:      func(ctx context.Context, visit func([]byte) error) error { return cut.VisitChunks(ctx, shard, visit) },
+				visitChunks:      func(ctx context.Context, visit func([]byte) error) error { return cut.ConsumeCopy(ctx, shard, visit) },
+				newOverlay:       func() (*backup.Overlay, error) { return cut.NewOverlay(shard) },
 				findLogStartTime: func(raft.LogTime) time.Time { return cut.GetLogStartTime(shard) },
 			})
 		}

@@ -166,27 +166,11 @@ func (l *changeLog) visitRecords(base slotCopy, cut kv.Timestamp, visit func(rec
 	})
 }
 
-// hasRecords reports whether replayRecords would apply any.
-func (l *changeLog) hasRecords(base slotCopy, cut kv.Timestamp) (bool, error) {
-	errFound := errors.New("a record follows the copy")
-	err := l.visitRecords(base, cut, func(*kv.FeedRecord, slotOwner, bool) error { return errFound })
-	if errors.Is(err, errFound) {
-		return true, nil
+// applyRecord changes only the owner's slots in state, and adds nothing to its feed.
+func (o slotOwner) applyRecord(state *kv.State, record *kv.FeedRecord) {
+	// Another shard's records may have advanced the log time further. No lifetime may begin before that.
+	if record.LogTime += o.timeOffset; record.LogTime < state.GetTime() {
+		record.LogTime += roundUpTime(state.GetTime() - record.LogTime)
 	}
-	return false, err
-}
-
-// replayRecords brings the slots of base in state, which holds its snapshot, to cut.
-func (l *changeLog) replayRecords(base slotCopy, cut kv.Timestamp, state *kv.State) error {
-	return l.visitRecords(base, cut, func(record *kv.FeedRecord, owner slotOwner, isContiguous bool) error {
-		if isContiguous {
-			return state.ReplayFeedRecord(record)
-		}
-		// Another shard's records may have advanced the log time further. No lifetime may begin before that.
-		if record.LogTime += owner.timeOffset; record.LogTime < state.GetTime() {
-			record.LogTime += roundUpTime(state.GetTime() - record.LogTime)
-		}
-		state.ApplySlotRecord(record, owner.slots)
-		return nil
-	})
+	state.ApplySlotRecord(record, o.slots)
 }

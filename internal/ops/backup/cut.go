@@ -108,7 +108,7 @@ func (c *Cut) Close() { c.follower.log.file.Close() }
 // CountShards includes the shards without slots.
 func (c *Cut) CountShards() int { return len(c.slots) }
 
-// GetSlots returns the slots whose records in VisitChunks belong to the cut.
+// GetSlots returns the slots that the cut takes from the file of shard.
 func (c *Cut) GetSlots(shard int) slot.Set { return c.slots[shard] }
 
 // GetLogStartTime returns a wall time for log time 0 of shard, by which none of its records expires early.
@@ -123,13 +123,26 @@ func (c *Cut) describeCopy(shard int) slotCopy {
 	return slotCopy{shard: shard, slots: c.slots[shard], recordCount: c.downloads[shard].feedEnd.CountRecords()}
 }
 
-// isCopyCurrent reports whether no record brings the file of shard to the cut.
-func (c *Cut) isCopyCurrent(shard int) (bool, error) {
+// visitRecords visits the records that bring the file of shard to the cut.
+func (c *Cut) visitRecords(shard int, visit func(record *kv.FeedRecord, owner slotOwner, isContiguous bool) error) error {
 	if c.Timestamp == 0 || defect.Cut == defect.CutOmitsReplay {
-		return true, nil
+		return nil
 	}
-	hasRecords, err := c.follower.log.hasRecords(c.describeCopy(shard), c.Timestamp)
-	return !hasRecords, err
+	return c.follower.log.visitRecords(c.describeCopy(shard), c.Timestamp, visit)
+}
+
+// isCopyCurrent reports whether the file of shard needs no record.
+func (c *Cut) isCopyCurrent(shard int) (bool, error) {
+	errFound := errors.New("a record follows the copy")
+	if err := c.visitRecords(shard, func(*kv.FeedRecord, slotOwner, bool) error { return errFound }); !errors.Is(err, errFound) {
+		return true, err
+	}
+	return false, nil
+}
+
+// ConsumeCopy visits the snapshot in the file of shard, which an Overlay brings to the cut, and removes that file.
+func (c *Cut) ConsumeCopy(ctx context.Context, shard int, visit func(chunk []byte) error) error {
+	return cmp.Or(c.visitCopiedChunks(ctx, shard, visit), os.Remove(c.downloads[shard].path))
 }
 
 func (c *Cut) visitCopiedChunks(ctx context.Context, shard int, visit func(chunk []byte) error) error {
@@ -145,28 +158,18 @@ func (c *Cut) visitCopiedChunks(ctx context.Context, shard int, visit func(chunk
 	return reader.VisitChunks(func(chunk []byte) error { return cmp.Or(context.Cause(ctx), visit(chunk)) })
 }
 
-// useReplayedState passes a state with the slots of shard at the cut to consume.
-func (c *Cut) useReplayedState(ctx context.Context, shard int, consume func(*kv.State) error) error {
-	state := kv.NewState()
-	defer state.Close()
+// replayCopy loads the file of shard into state, and brings its slots to the cut.
+func (c *Cut) replayCopy(ctx context.Context, shard int, state *kv.State) error {
 	if err := cmp.Or(c.visitCopiedChunks(ctx, shard, state.RestoreChunk), state.CheckRestored()); err != nil {
 		return err
 	}
-	if err := c.follower.log.replayRecords(c.describeCopy(shard), c.Timestamp, state); err != nil {
-		return err
-	}
-	return cmp.Or(consume(state), state.CheckIntegrity())
-}
-
-// VisitChunks visits a snapshot with the slots of shard at the cut. Unless the shard was idle, that takes as much memory as one of its nodes.
-func (c *Cut) VisitChunks(ctx context.Context, shard int, visit func(chunk []byte) error) error {
-	switch isCurrent, err := c.isCopyCurrent(shard); {
-	case err != nil:
-		return err
-	case isCurrent:
-		return c.visitCopiedChunks(ctx, shard, visit)
-	}
-	return c.useReplayedState(ctx, shard, func(state *kv.State) error { return VisitStateChunks(ctx, state, visit) })
+	return c.visitRecords(shard, func(record *kv.FeedRecord, owner slotOwner, isContiguous bool) error {
+		if isContiguous { // A restore then continues the feed too.
+			return state.ReplayFeedRecord(record)
+		}
+		owner.applyRecord(state, record)
+		return nil
+	})
 }
 
 // completeShardFile brings the file of shard to the cut, and returns its summary.
@@ -182,19 +185,21 @@ func (c *Cut) completeShardFile(ctx context.Context, shard int) (summary ShardSu
 		summary, err = summarizeFile(ctx, download.path, checker)
 		return summary, cmp.Or(err, syncFile(download.path))
 	}
-	err = c.useReplayedState(ctx, shard, func(state *kv.State) error {
-		file, err := os.OpenFile(download.path, os.O_WRONLY|os.O_TRUNC, fileMode)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		err = streamState(state, shardfile.Header{Index: download.summary.Index, LogTime: state.GetTime()}, func(input io.Reader) (err error) {
-			summary, err = checker.summarizeShard(ctx, io.TeeReader(input, file))
-			return err
-		})
-		return cmp.Or(err, file.Sync())
+	state := kv.NewState()
+	defer state.Close()
+	if err := c.replayCopy(ctx, shard, state); err != nil {
+		return summary, err
+	}
+	file, err := os.OpenFile(download.path, os.O_WRONLY|os.O_TRUNC, fileMode)
+	if err != nil {
+		return summary, err
+	}
+	defer file.Close()
+	err = streamState(state, shardfile.Header{Index: download.summary.Index, LogTime: state.GetTime()}, func(input io.Reader) (err error) {
+		summary, err = checker.summarizeShard(ctx, io.TeeReader(input, file))
+		return err
 	})
-	return summary, err
+	return summary, cmp.Or(err, state.CheckIntegrity(), file.Sync())
 }
 
 func syncFile(path string) error {
