@@ -37,7 +37,17 @@ func (r *Replica) canDiscardEntry(entry raft.Entry) bool {
 	if snapshot := r.write.Snapshot; r.write.DiscardsLog && (!snapshot.ExcludesEntry(&entry) || snapshot.Term.GetEpoch() != entry.Term.GetEpoch()) {
 		return true
 	}
-	return entry.Type != raft.EntryCommands || !r.options.Store.MayHaveLostCommit(&entry) || defect.TruncationUnsaved
+	return entry.Type != raft.EntryCommands || !r.options.Store.MayHaveLostCommit(&entry) || !hasCommand(entry.Data) || defect.TruncationUnsaved
+}
+
+// hasCommand is false for a batch of annotations, such as one that only resolves a timestamp.
+func hasCommand(batch []byte) bool {
+	for reader := wire.NewReader(batch); reader.Len() > 0; {
+		if !kv.IsAnnotation(reader.ReadBytes()) {
+			return true
+		}
+	}
+	return false
 }
 
 // formatCommands returns one line for each command of entries, and after it one for each step of a transaction and each key

@@ -40,9 +40,19 @@ func TestBatchThatWaitsForSavedCommandsOutlastsCompaction(t *testing.T) {
 	node.runFor(time.Minute)
 	status := node.GetStatus()
 	entries := []raft.Entry{{Index: status.LastIndex + 1, Term: status.Term}}
-	node.write = raft.Write{Entries: entries, Truncated: []raft.Entry{{Type: raft.EntryCommands}}}
+	node.write = raft.Write{Entries: entries, Truncated: []raft.Entry{{Type: raft.EntryCommands, Data: newDeleteBatch(nil)}}}
 	node.appendWrite()
 	// Compaction clears the entries that it drops from the log.
 	clear(entries)
 	require.Equal(t, status.LastIndex+1, node.write.Entries[0].Index)
+}
+
+func newDeleteBatch(annotations []byte) []byte {
+	return wire.AppendBytes(annotations, kv.AppendCommand(nil, &kv.Command{Op: kv.OpDelete, Keys: [][]byte{[]byte("card")}}))
+}
+
+func TestReplacedEntryIsSavedOnlyIfItHasACommand(t *testing.T) {
+	node, stamp := startTestNodes(t, 1)[0], kv.AppendWallTime(nil, 1)
+	require.True(t, node.canDiscardEntry(raft.Entry{Type: raft.EntryCommands, Data: stamp}))
+	require.False(t, node.canDiscardEntry(raft.Entry{Type: raft.EntryCommands, Data: newDeleteBatch(stamp)}))
 }
