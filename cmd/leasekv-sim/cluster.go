@@ -13,11 +13,13 @@ import (
 type clusterFlags struct {
 	isEnabled bool
 	defect    string
+	focus []string
 }
 
 func (f *clusterFlags) registerFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isEnabled, "cluster", false, "simulate a whole cluster, built from the module in the working directory")
 	command.Flags().StringVar(&f.defect, "defect", "", "with --cluster, plant the defect of this `NAME`")
+	command.Flags().StringSliceVar(&f.focus, "focus", nil, "with --cluster, make the faults and commands of these `NAMES` frequent")
 	command.MarkFlagsMutuallyExclusive("cluster", "service")
 	command.MarkFlagsMutuallyExclusive("cluster", "sequencing")
 }
@@ -31,6 +33,6 @@ func (f *clusterFlags) buildProgram(ctx context.Context) (program simbuild.Progr
 	if program.Path, err = simbuild.BuildProgram(ctx, directory); err != nil {
 		removeProgram()
 	}
-	program.Defect = f.defect
+	program.Defect, program.Focus = f.defect, f.focus
 	return program, removeProgram, err
 }

@@ -45,6 +45,8 @@ type Options struct {
 	acceptsQuorumReads bool
 	// omitsPayments is that of the Scenario.
 	omitsPayments bool
+	// paymentGroupSize replaces maxPaymentCount where the search for a linearization must be short.
+	paymentGroupSize int
 
 	// The remaining fields describe the cluster that RunScenario starts.
 

@@ -39,7 +39,7 @@ type SampledWorkload struct {
 
 // StartSampledWorkload starts only the consumer of the feed. Each operation uses the result of selectSender. Its times count from startTime.
 func StartSampledWorkload(ctx context.Context, cluster *topology.Cluster, startTime time.Time, recorder OperationRecorder, selectSender func() Sender) (*SampledWorkload, error) {
-	s := newSession("", cluster, Options{Seed: rand.Uint64()})
+	s := newSession("", cluster, Options{Seed: rand.Uint64(), paymentGroupSize: 60})
 	s.startTime, s.movesSlots, s.run.HasFeedConsumer = startTime, true, true
 	w, err := newWorkload(ctx, s, recorder, cluster.ListSeedAddresses(0))
 	if err != nil {

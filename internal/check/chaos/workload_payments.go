@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (w *paymentWorkload) drawWrites() (operations []history.Operation) {
 	if w.areWritesPaused.Load() {
 		return nil
 	}
-	if now := w.session.readClock(); now >= w.groupEndTime || w.generator.CountWrites() >= maxPaymentCount || w.unknownCount.Load() >= maxUnknownCount {
+	if now := w.session.readClock(); now >= w.groupEndTime || w.generator.CountWrites() >= cmp.Or(w.session.options.paymentGroupSize, maxPaymentCount) || w.unknownCount.Load() >= maxUnknownCount {
 		keyPrefix := fmt.Sprintf("%sp%d:", w.keyPrefix, len(w.groups))
 		w.generator = ledger.NewGenerator(w.random.Uint64(), keyPrefix, func() time.Duration { return shortHold })
 		w.groups, w.groupEndTime = append(w.groups, paymentGroup{keyPrefix, w.generator.NewFullRead()}), now+w.session.cluster.RequestIDRetention/4

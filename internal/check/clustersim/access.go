@@ -21,6 +21,7 @@ var accessPrefixes = []string{"access-a:", "access-b:", "access-c:"}
 type access struct {
 	// withdrawnCount is the number of accessPrefixes whose withdrawal a command has attempted.
 	withdrawnCount int
+	isChangingUser bool
 	// withdrawalTimes holds the time from which a prefix must be refused: the end of a command that has succeeded.
 	withdrawalTimes map[string]time.Duration
 }
@@ -41,9 +42,11 @@ func (r *run) createUsers() {
 
 // changeUser withdraws one more prefix.
 func (r *run) changeUser() bool {
-	if !r.settings.UsesTLS || r.withdrawnCount == len(accessPrefixes) {
+	if r.withdrawnCount == len(accessPrefixes) || r.isChangingUser {
 		return false
 	}
+	r.isChangingUser = true
+	defer func() { r.isChangingUser = false }()
 	r.withdrawnCount++
 	keptCount, arguments := len(accessPrefixes)-r.withdrawnCount, []string{"user", "remove", restrictedUser}
 	if keptCount > 0 {

@@ -22,6 +22,8 @@ const (
 	// restartDelay is RestartSec of packaging/leasekv.service.
 	restartDelay     = time.Second
 	applicationCount = 2
+	// maxWallClockError bounds the first offset of a wall clock.
+	maxWallClockError = time.Second
 	// commandTimeout exceeds the --timeout of every command.
 	commandTimeout = 5 * time.Minute
 )
@@ -51,9 +53,11 @@ func (r *run) createCluster() {
 	for index := range s.MachineCount {
 		m := &machine{Machine: r.kernel.AddMachine(fmt.Sprint("m", index+1), netip.AddrFrom4([4]byte{10, 0, 0, byte(index + 1)}))}
 		m.CPUCount, m.runsPreviousRelease = s.CPUCount, s.HasPreviousRelease && (index == 0 || r.random.drawBool(0.7))
+		m.StepWallClock(drawElement[time.Duration](r.random, -1, 0, 1) * r.random.drawLogUniform(time.Millisecond, maxWallClockError))
 		r.machines, arguments = append(r.machines, m), append(arguments, m.Address.String())
 	}
-	r.operator.WriteFile(clusterFile, r.requireCommand(arguments...).Output, 0o644)
+	r.firstClusterFile = r.requireCommand(arguments...).Output
+	r.operator.WriteFile(clusterFile, r.firstClusterFile, 0o644)
 	if s.UsesTLS {
 		r.requireCommand("certs", "--config", clusterFile)
 	}
@@ -76,6 +80,27 @@ func (r *run) createCluster() {
 	for _, m := range r.machines {
 		go r.restartSupervisors(m)
 	}
+	if s.HasApplicationGateway {
+		r.startApplicationGateway()
+	}
+}
+
+// startApplicationGateway also replaces a running one.
+func (r *run) startApplicationGateway() {
+	r.startProgram(r.applications[0], nil, "gateway", "--replace", "--listen", r.getApplicationGatewayAddress(),
+		"--incarnation", r.cluster.Incarnation.String(), "--seeds", strings.Join(r.cluster.ListSeedAddresses(0), ","))
+}
+
+func (r *run) getApplicationGatewayAddress() string {
+	return r.applications[0].Address.String() + ":6379"
+}
+
+// drawGatewayAddress selects among the gateways of the machines and that of an application.
+func (r *run) drawGatewayAddress() string {
+	if r.settings.HasApplicationGateway && r.random.drawBool(0.5) {
+		return r.getApplicationGatewayAddress()
+	}
+	return r.getGatewayAddress(drawElement(r.random, r.machines...))
 }
 
 // listHosts returns the machines of the cluster and of the applications.
@@ -125,8 +150,16 @@ func (r *run) restartSupervisors(m *machine) {
 
 // executeCommand runs leasekv on the operator's machine.
 func (r *run) executeCommand(arguments ...string) (p *simkernel.Process, isSuccess bool) {
+	return r.executeCommandOn(r.operator, arguments...)
+}
+
+func (r *run) executeCommandOn(m *simkernel.Machine, arguments ...string) (p *simkernel.Process, isSuccess bool) {
 	r.writeTrace("leasekv %s", strings.Join(arguments, " "))
-	p = r.startProgram(r.operator, nil, arguments...)
+	p = r.startProgram(m, nil, arguments...)
+	if r.onNextCommand != nil {
+		r.onNextCommand(p)
+		r.onNextCommand = nil
+	}
 	status := p.WaitForExit(commandTimeout)
 	if !p.HasExited() {
 		r.failCheck(sim.CheckLiveness, "leasekv %s has not ended within %v", strings.Join(arguments, " "), commandTimeout)
@@ -135,7 +168,11 @@ func (r *run) executeCommand(arguments ...string) (p *simkernel.Process, isSucce
 }
 
 func (r *run) requireCommand(arguments ...string) *simkernel.Process {
-	p, isSuccess := r.executeCommand(arguments...)
+	return r.requireCommandOn(r.operator, arguments...)
+}
+
+func (r *run) requireCommandOn(m *simkernel.Machine, arguments ...string) *simkernel.Process {
+	p, isSuccess := r.executeCommandOn(m, arguments...)
 	if !isSuccess {
 		r.failCheck(sim.CheckLiveness, "leasekv %s has failed: %s", strings.Join(arguments, " "), findError(p))
 	}
@@ -152,12 +189,15 @@ func findError(p *simkernel.Process) string {
 var expectedExitCauses = []string{
 	// A supervisor that is asked to stop kills its nodes after a timeout.
 	"the stop was not clean",
+	"the node has stopped before it had copied its last writes from the shared log",
+	// Of two successors at one time, only one replaces a gateway.
+	"replace the gateway at 10.0.1.1",
 }
 
 // checkExit runs in the process that exits.
 func (r *run) checkExit(p *simkernel.Process, status int) {
 	r.writeTrace("%s exits with %d", describeProcess(p), status)
-	if status == 0 || p.Machine == r.operator {
+	if status == 0 || p.Machine == r.operator || p.Machine == r.archiveHost {
 		return
 	}
 	cause := findError(p)
@@ -170,8 +210,12 @@ func (r *run) checkExit(p *simkernel.Process, status int) {
 
 // checkConvergence expects that all plans end, and that every node then runs and has caught up.
 func (r *run) checkConvergence() {
-	// It also fails for a plan that has ended with an error, which leaves no change half done.
-	if p, isSuccess := r.executeCommand("plan", "wait", "--config", clusterFile, "--timeout", (2 * healingTimeout).String()); !isSuccess {
+	arguments := []string{"plan", "wait", "--config", clusterFile, "--timeout", (2 * healingTimeout).String()}
+	p, isSuccess := r.executeCommand(arguments...)
+	for !isSuccess && strings.HasSuffix(findError(p), "was cancelled") {
+		p, isSuccess = r.executeCommand(arguments...)
+	}
+	if !isSuccess {
 		r.failCheck(sim.CheckLiveness, "the plans have not ended: %s", findError(p))
 	}
 	for deadline := time.Now().Add(healingTimeout); ; time.Sleep(time.Second / 2) {

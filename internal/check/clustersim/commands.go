@@ -9,9 +9,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// operatorCount commands can run at one time.
+const operatorCount = 2
+
 // runCommands runs one operator's command after another. Any of them may fail under the faults.
 func (r *run) runCommands(ctx context.Context) {
-	for clock.SleepUntilDone(ctx, r.random.drawInterval(r.settings.FaultDuration/8)) {
+	for clock.SleepUntilDone(ctx, r.random.drawInterval(r.settings.FaultDuration/10)) {
 		r.runAction("command", r.listCommands())
 	}
 }
@@ -35,8 +38,8 @@ func (r *run) listCommands() []action {
 		newAction("setting", 1, "setting", "set", fmt.Sprintf("memory_limit_mib=%d", 1024+r.random.IntN(1024))),
 		newAction("plan-cancel", 1, "plan", "cancel"),
 		{"export", 4, r.checkExport},
-		{"backup", 1, r.checkBackup},
-		{"user", 12, r.changeUser},
+		{"backup", 1 + weighIf(r.settings.EndsWithRestore, 12), r.checkBackup},
+		{"user", weighIf(r.settings.UsesTLS, 16), r.changeUser},
 	}
 }
 

@@ -24,6 +24,8 @@ type faults struct {
 	healFunctions []func()
 	areHealed     bool
 	hasErasedDisk bool
+	// onNextCommand may be nil.
+	onNextCommand func(*simkernel.Process)
 }
 
 // fault is the choice of one target and one duration.
@@ -82,6 +84,7 @@ func (f *fault) listFaults() []action {
 		{"pause-process", 8, f.pauseProcess},
 		{"pause-machine", 4, func() bool { return f.pauseMachine(f.target.Machine) }},
 		{"pause-application", 1, func() bool { return f.pauseMachine(drawElement(f.random, f.applications...)) }},
+		{"pause-command", 2, f.pauseCommand},
 		{"power-loss", 4, func() bool { return f.powerOff(f.target) }},
 		{"power-loss-of-several", 1, func() bool { return f.powerOff(f.drawMachines(0.7)...) }},
 		{"erase-disk", 1, f.eraseDisk},
@@ -96,7 +99,9 @@ func (f *fault) listFaults() []action {
 		{"stall-disk", 3, f.stallDisk},
 		{"slow-disk", 1, func() bool { return f.addDelay("disk", &f.target.DiskDelay, 100*time.Millisecond) }},
 		{"loop-lag", 2, func() bool { return f.addDelay("event loops", &f.target.LoopLag, 300*time.Millisecond) }},
-		{"upgrade", 6, func() bool { return f.upgradeMachine(f.target) }},
+		{"replace-gateway", weighIf(f.settings.HasApplicationGateway, 8), f.replaceApplicationGateway},
+		{"stop-archiver", weighIf(f.settings.HasArchiver, 8), f.stopArchiver},
+		{"upgrade", weighIf(f.target.runsPreviousRelease, 20), func() bool { return f.upgradeMachine(f.target) }},
 	}
 }
 
@@ -155,6 +160,19 @@ func (f *fault) pauseMachine(m *simkernel.Machine) bool {
 	f.writeTrace("fault: pause %s for %v", m.Name, f.duration)
 	for _, p := range m.ListProcesses() {
 		f.scheduleHealing(p.Pause())
+	}
+	return true
+}
+
+// pauseCommand pauses the next command of the operator, at a random point of its work.
+func (f *fault) pauseCommand() bool {
+	f.onNextCommand = func(p *simkernel.Process) {
+		f.kernel.ScheduleTask(f.random.drawLogUniform(5*time.Millisecond, 100*time.Millisecond), func() {
+			if !f.areHealed && !p.HasExited() {
+				f.writeTrace("fault: pause %s for %v", describeProcess(p), f.duration)
+				f.scheduleHealing(p.Pause())
+			}
+		})
 	}
 	return true
 }
@@ -242,6 +260,9 @@ func (f *fault) changeClockRate() bool {
 // stepWallClock steps only forward, because a step back can make a node distrust its files.
 func (f *fault) stepWallClock() bool {
 	step := f.random.drawLogUniform(time.Millisecond, time.Minute)
+	if f.settings.HasArchiver {
+		step = min(step, maxWallClockError) // Its cuts need clocks within 5 s of its own.
+	}
 	f.writeTrace("fault: the wall clock of %s steps by %v", f.target.Name, step)
 	f.target.StepWallClock(step)
 	return true
@@ -259,6 +280,12 @@ func (f *fault) addDelay(name string, total *time.Duration, maxDelay time.Durati
 	f.writeTrace("fault: delay the %s of %s by %v for %v", name, f.target.Name, delay, f.duration)
 	*total += delay
 	f.scheduleHealing(func() { *total -= delay })
+	return true
+}
+
+func (f *fault) replaceApplicationGateway() bool {
+	f.writeTrace("fault: replace the gateway of %s", f.applications[0].Name)
+	f.startApplicationGateway()
 	return true
 }
 

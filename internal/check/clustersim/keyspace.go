@@ -3,31 +3,32 @@ package clustersim
 import (
 	"bytes"
 	"context"
-	"encoding/csv"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 const (
 	staticKeyCount = 24
 	staticPrefix   = "static:"
+	chainPrefix    = "chain:"
 )
 
 // keyspace is the state of the checks of whole-cluster reads, which must find each slot while slots move.
 type keyspace struct {
-	// staticKeys exist from before the faults.
+	// staticKeys exist from before the faults. Each value starts with its key.
 	staticKeys []string
 	// chainKeys are in different slots. One client sets each in turn to 1, then each to 2, and so on.
 	chainKeys []string
 	// chainLength is the number of those writes that were acknowledged.
 	chainLength int
-	exportCount int
 }
 
 // getHashTag returns that of the sampled keys which were first in shard.
@@ -46,7 +47,7 @@ func (r *run) drawKey() string {
 
 func (r *run) startKeyspaceWorkers(connection *client.Client) {
 	for shard := range r.settings.ShardCount {
-		r.chainKeys = append(r.chainKeys, "chain:"+r.getHashTag(shard))
+		r.chainKeys = append(r.chainKeys, chainPrefix+r.getHashTag(shard))
 		r.staticKeys = append(r.staticKeys, staticPrefix+r.getHashTag(shard))
 	}
 	for index := range staticKeyCount - len(r.staticKeys) {
@@ -54,7 +55,7 @@ func (r *run) startKeyspaceWorkers(connection *client.Client) {
 	}
 	for _, key := range r.staticKeys {
 		// A large value makes a move take several chunks, and a reply several reads.
-		value := bytes.Repeat([]byte{'v'}, drawElement(r.random, 1, 100, 100, 20_000))
+		value := append([]byte(key), bytes.Repeat([]byte{'v'}, drawElement(r.random, 1, 100, 100, 20_000))...)
 		if err := connection.Set(context.Background(), key, value); err != nil {
 			r.failCheck(sim.CheckLiveness, "write %s to the new cluster: %v", key, err)
 		}
@@ -62,6 +63,46 @@ func (r *run) startKeyspaceWorkers(connection *client.Client) {
 	r.startWorker(func() { r.repeatRequest(r.settings.RequestInterval/2, func() { r.extendChain(connection) }) })
 	r.startWorker(func() { r.repeatRequest(10*r.settings.RequestInterval, func() { r.scanThroughClient(connection) }) })
 	r.startWorker(func() { r.repeatRequest(20*r.settings.RequestInterval, r.scanThroughGateways) })
+	if r.settings.HasBulkWrites {
+		r.startWorker(func() { r.repeatRequest(2*r.settings.RequestInterval, func() { r.writeLargeValue(connection) }) })
+	}
+	if r.settings.HasReadBursts {
+		r.startWorker(func() { r.repeatRequest(r.settings.FaultDuration/4, r.sendReadBurst) })
+	}
+}
+
+func (r *run) writeLargeValue(connection *client.Client) {
+	const size = 64 << 10
+	// A failure changes no check.
+	_ = connection.Set(context.Background(), fmt.Sprint("bulk:", r.getHashTag(0), r.random.IntN(8)), bytes.Repeat([]byte{'b'}, size))
+}
+
+// sendReadBurst expects that each reply of a deep pipeline is a refusal or belongs to its request.
+func (r *run) sendReadBurst() {
+	const requestCount = 5000
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	socket, err := r.dialSocket(ctx, r.drawGatewayAddress())
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	var output []byte
+	keys := make([]string, requestCount)
+	for index := range keys {
+		keys[index] = drawElement(r.random, r.staticKeys...)
+		output = resp.AppendCommand(output, "GETRANGE", keys[index], "0", strconv.Itoa(len(keys[index])-1))
+	}
+	_ = socket.SetDeadline(time.Now().Add(r.settings.FaultDuration / 2))
+	_, err = socket.Write(output)
+	for reader, replies := (respconn.Reader{}), []resp.Reply(nil); err == nil && len(keys) > 0; keys = keys[len(replies):] {
+		replies, err = reader.ReadReplies(socket)
+		for index, reply := range replies {
+			if actual := string(reply.Bytes); actual != keys[index] && (reply.Kind != resp.KindError || routing.ClassifyError(reply.Bytes) != routing.Refused) {
+				r.failCheck(sim.CheckConnectionOrder, "a burst of reads got %q for %s", actual, keys[index])
+			}
+		}
+	}
 }
 
 func (r *run) extendChain(connection *client.Client) {
@@ -102,7 +143,7 @@ func (r *run) scanThroughGateways() {
 	defer cancel()
 	var connections [2]respconn.Conn
 	for index := range connections {
-		connections[index] = respconn.Conn{Address: r.getGatewayAddress(drawElement(r.random, r.machines...)), Dial: r.dialSocket}
+		connections[index] = respconn.Conn{Address: r.drawGatewayAddress(), Dial: r.dialSocket}
 		defer connections[index].Close()
 	}
 	counts, cursor := map[string]int{}, "0"
@@ -121,42 +162,4 @@ func (r *run) scanThroughGateways() {
 		}
 	}
 	r.failCheck(sim.CheckLiveness, "a SCAN through %s and %s has not ended after %d calls", connections[0].Address, connections[1].Address, maxScanCallCount)
-}
-
-func (r *run) checkExport() bool {
-	r.exportCount++
-	path, minChainLength := fmt.Sprintf("/tmp/export-%d.csv", r.exportCount), r.chainLength
-	if !r.attemptCommand("export", "--output", path) {
-		return false
-	}
-	reader := csv.NewReader(bytes.NewReader(r.operator.ReadFile(path)))
-	reader.FieldsPerRecord, reader.Comment = -1, '#'
-	rows, err := reader.ReadAll()
-	if err != nil {
-		r.failCheck(CheckCoverage, "read %s: %v", path, err)
-	}
-	counts, values := map[string]int{}, map[string]int{}
-	for _, row := range rows {
-		counts[row[0]]++
-		values[row[0]], _ = strconv.Atoi(row[1])
-	}
-	r.checkStaticKeys("export", counts, 1)
-	for index, key := range r.chainKeys {
-		if expected := (minChainLength + len(r.chainKeys) - 1 - index) / len(r.chainKeys); values[key] < expected {
-			r.failCheck(CheckCut, "%s has %d in %s, but %d was acknowledged before the export began", path, values[key], key, expected)
-		}
-	}
-	return true
-}
-
-func (r *run) checkBackup() bool {
-	r.exportCount++
-	path := fmt.Sprint("/tmp/backup-", r.exportCount)
-	if !r.attemptCommand("backup", "--output", path) {
-		return false
-	}
-	if p, isSuccess := r.executeCommand("backup", "verify", path); !isSuccess {
-		r.failCheck(CheckCoverage, "the backup %s is invalid: %s", path, findError(p))
-	}
-	return true
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"strings"
 )
 
 // RunMain is the main function of the program of package simbuild. It runs one seed, and prints a sim.Result as JSON.
@@ -13,8 +14,9 @@ import (
 func RunMain(program func()) {
 	seed := flag.Uint64("seed", 1, "seed of the run")
 	isTraced := flag.Bool("trace", false, "print the faults, the requests and the output of all processes on standard error")
+	focus := flag.String("focus", "", "names of faults and commands to make frequent, separated by spaces")
 	flag.Parse()
-	if json.NewEncoder(os.Stdout).Encode(runSeed(*seed, program, *isTraced)) != nil {
+	if json.NewEncoder(os.Stdout).Encode(runSeed(*seed, strings.Fields(*focus), program, *isTraced)) != nil {
 		os.Exit(1)
 	}
 }

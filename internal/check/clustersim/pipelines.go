@@ -15,7 +15,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-const maxPipelineDepth = 24
+const (
+	maxPipelineDepth = 24
+	orderedPrefix    = "ordered:"
+)
 
 // pipelineClient is the only writer of its keys, so each reply shows whether its requests execute in the order sent.
 type pipelineClient struct {
@@ -28,6 +31,8 @@ type pipelineClient struct {
 	socket    net.Conn
 	reader    respconn.Reader
 	lastValue int
+	// needsTimeout makes the next pipeline start with CLIENT TIMEOUT.
+	needsTimeout bool
 }
 
 // orderedKey holds the values that the next reply may show.
@@ -41,7 +46,7 @@ type orderedKey struct {
 	hasRefusal bool
 }
 
-// pipelinedRequest is a GET if value is empty, and otherwise a SET that returns the previous value.
+// pipelinedRequest is a GET if value is empty, and otherwise a SET that returns the previous value. key is nil for CLIENT TIMEOUT.
 type pipelinedRequest struct {
 	key   *orderedKey
 	value string
@@ -51,7 +56,7 @@ func (r *run) startPipelines() {
 	for index := range 3 {
 		c := &pipelineClient{run: r, name: fmt.Sprint("pipeline", index), usesNodes: index == 0}
 		for _, shard := range r.random.Perm(r.settings.ShardCount) {
-			c.keys = append(c.keys, &orderedKey{name: "ordered:" + r.getHashTag(shard) + c.name, uncertainValues: map[string]bool{}})
+			c.keys = append(c.keys, &orderedKey{name: orderedPrefix + r.getHashTag(shard) + c.name, uncertainValues: map[string]bool{}})
 		}
 		if c.usesNodes {
 			c.keys = c.keys[:1]
@@ -64,13 +69,14 @@ func (c *pipelineClient) openConnection() bool {
 	if c.address == "" && c.usesNodes {
 		c.address = drawElement(c.random, c.cluster.Nodes...).GetClientAddress()
 	} else if c.address == "" {
-		c.address = c.getGatewayAddress(drawElement(c.random, c.machines...))
+		c.address = c.drawGatewayAddress()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	socket, err := c.dialSocket(ctx, c.address)
 	if c.writeTrace("%s dials %s: %v", c.name, c.address, err); err == nil {
 		c.socket, c.reader = socket, respconn.Reader{}
+		c.needsTimeout = !c.usesNodes && c.random.drawBool(0.5)
 	}
 	c.address = ""
 	for _, key := range c.keys {
@@ -88,15 +94,8 @@ func (c *pipelineClient) executePipeline() {
 	for range 1 + c.random.IntN(4) {
 		var output []byte
 		for range 1 + c.random.IntN(maxPipelineDepth/4) {
-			request := pipelinedRequest{key: drawElement(c.random, c.keys...)}
-			if c.random.drawBool(0.5) {
-				output = resp.AppendCommand(output, "GET", request.key.name)
-			} else {
-				c.lastValue++
-				request.value = strconv.Itoa(c.lastValue)
-				output = resp.AppendCommand(output, "SET", request.key.name, request.value, "GET")
-			}
-			requests = append(requests, request)
+			request, arguments := c.drawRequest()
+			requests, output = append(requests, request), resp.AppendCommand(output, arguments...)
 		}
 		_, _ = c.socket.Write(output) // The read reports a failure too.
 		time.Sleep(c.random.drawLogUniform(10*time.Microsecond, c.settings.RequestInterval))
@@ -122,6 +121,21 @@ func (c *pipelineClient) executePipeline() {
 	}
 }
 
+func (c *pipelineClient) drawRequest() (request pipelinedRequest, arguments []string) {
+	if c.needsTimeout {
+		c.needsTimeout = false
+		return request, []string{"CLIENT", "TIMEOUT", fmt.Sprint(c.random.drawLogUniform(2*time.Millisecond, time.Second).Milliseconds())}
+	}
+	if request.key = drawElement(c.random, c.keys...); c.random.drawBool(0.5) {
+		return request, []string{"GET", request.key.name}
+	}
+	c.lastValue++
+	if request.value = strconv.Itoa(c.lastValue); c.settings.HasScripts && c.random.drawBool(0.2) {
+		return request, []string{"EVAL", "return redis.call('SET', KEYS[1], ARGV[1], 'GET')", "1", request.key.name, request.value}
+	}
+	return request, []string{"SET", request.key.name, request.value, "GET"}
+}
+
 func (r pipelinedRequest) markUncertain() {
 	if r.value != "" {
 		r.key.uncertainValues[r.value] = true
@@ -130,6 +144,10 @@ func (r pipelinedRequest) markUncertain() {
 
 func (c *pipelineClient) checkReply(request pipelinedRequest, reply resp.Reply) {
 	key, actual := request.key, string(reply.Bytes)
+	if key == nil {
+		c.writeTrace("%s: CLIENT TIMEOUT returns %q", c.name, actual)
+		return
+	}
 	c.writeTrace("%s: %s %s returns %q", c.name, key.name, request.value, actual)
 	if reply.Kind == resp.KindError {
 		c.handleError(request, reply.Bytes)

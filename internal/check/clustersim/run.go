@@ -35,6 +35,10 @@ type run struct {
 	result    sim.Result
 	startTime time.Time
 
+	// focus and weightFactors hold names of actions.
+	focus         []string
+	weightFactors map[string]int
+
 	machines []*machine
 	// operator runs the commands and the test itself, and has no faults but those of its links.
 	operator *simkernel.Machine
@@ -42,17 +46,21 @@ type run struct {
 	applications []*simkernel.Machine
 	// cluster is that of the operator's file after init.
 	cluster *topology.Cluster
+	// firstClusterFile is the content of that file before init.
+	firstClusterFile []byte
 
 	faults
 	workloads
 	access
+	copies
 	// events gets the process that has logged a line, while a fault waits for one.
 	events chan *simkernel.Process
 }
 
-func runSeed(seed uint64, program func(), isTraced bool) sim.Result {
+func runSeed(seed uint64, focus []string, program func(), isTraced bool) sim.Result {
 	r := &run{seed: seed, program: program, isTraced: isTraced, random: generator{rand.New(rand.NewPCG(seed, 1))}, events: make(chan *simkernel.Process)}
-	r.settings, r.result.Paths = drawSettings(r.random), map[sim.Path]int{}
+	r.settings, r.result.Paths = drawSettings(r.random, focus), map[sim.Path]int{}
+	r.focus, r.weightFactors = focus, map[string]int{}
 	r.kernel = simkernel.NewKernel(simkernel.Options{
 		Seed: seed, Program: program, LinkLatency: r.settings.LinkLatency, DiskLatency: r.settings.DiskLatency, OnOutput: r.handleOutput, OnExit: r.checkExit,
 	})
@@ -69,11 +77,14 @@ func (r *run) runPhases() {
 	r.startTime = time.Now().Add(-simkernel.GetTime())
 	r.createCluster()
 	r.startWorkloads()
+	r.startArchiver()
 
 	ctx, cancel := context.WithTimeout(context.Background(), r.settings.FaultDuration)
 	defer cancel()
 	var commands sync.WaitGroup
-	commands.Go(func() { r.runCommands(ctx) })
+	for range operatorCount {
+		commands.Go(func() { r.runCommands(ctx) })
+	}
 	r.injectFaults(ctx)
 
 	r.writeTrace("all faults end")
@@ -83,6 +94,15 @@ func (r *run) runPhases() {
 	commands.Wait()
 	r.checkConvergence()
 	r.checkWorkloads()
+	r.waitForFeedWatcher()
+	r.checkArchive()
+	r.checkExportedCuts()
+	if r.settings.EndsWithLastingFault {
+		r.checkLastingFault()
+	}
+	if r.settings.EndsWithRestore {
+		r.checkRestore()
+	}
 	r.kernel.Finish()
 }
 

@@ -3,6 +3,7 @@ package clustersim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -16,20 +17,36 @@ type settings struct {
 	UsesTLS                  bool
 	// HasPreviousRelease starts some machines with the feature version of the previous release.
 	HasPreviousRelease bool
+	// HasBulkWrites makes the logs exceed what leaders keep in memory, and HasReadBursts exceeds the gateways' admission.
+	HasBulkWrites, HasReadBursts                   bool
+	HasApplicationGateway, HasScripts, HasArchiver bool
+	// EndsWithLastingFault and EndsWithRestore add a phase after the convergence.
+	EndsWithLastingFault, EndsWithRestore bool
 	// FaultDuration is the length of the phase with faults, and FaultInterval the mean time between two of them.
 	FaultDuration, FaultInterval time.Duration
 	// RequestInterval is the mean time between the requests of one client.
 	RequestInterval time.Duration
 }
 
-func drawSettings(random generator) settings {
+// drawSettings includes what the actions of focus need.
+func drawSettings(random generator, focus []string) settings {
 	s := settings{
 		MachineCount: drawElement(random, 3, 3, 4, 4, 5), ShardCount: drawElement(random, 2, 2, 3), ReplicaCount: 3,
 		Profile: drawElement(random, "fast", "fast", "fast", "default"), CPUCount: drawElement(random, 4, 4, 8),
 		LinkLatency: random.drawLogUniform(20*time.Microsecond, 3*time.Millisecond), DiskLatency: random.drawLogUniform(50*time.Microsecond, 3*time.Millisecond),
-		UsesTLS: random.drawBool(0.25), HasPreviousRelease: random.drawBool(0.15),
+		UsesTLS: random.drawBool(0.15), HasPreviousRelease: random.drawBool(0.15),
 		FaultDuration: 6 * time.Second, FaultInterval: random.drawLogUniform(300*time.Millisecond, 2*time.Second),
 		RequestInterval: random.drawLogUniform(20*time.Millisecond, 60*time.Millisecond),
+	}
+	s.HasBulkWrites, s.HasReadBursts, s.HasScripts, s.HasArchiver = random.drawBool(0.1), random.drawBool(0.1), random.drawBool(0.2), random.drawBool(0.15)
+	s.HasApplicationGateway, s.EndsWithLastingFault, s.EndsWithRestore = !s.UsesTLS && random.drawBool(0.3), random.drawBool(0.3), random.drawBool(0.1)
+	if len(focus) > 0 {
+		s = settings{
+			MachineCount: 4, ShardCount: 2, ReplicaCount: 3, Profile: "fast", CPUCount: s.CPUCount, LinkLatency: s.LinkLatency, DiskLatency: s.DiskLatency,
+			FaultDuration: s.FaultDuration, FaultInterval: s.FaultInterval, RequestInterval: s.RequestInterval,
+			UsesTLS: slices.Contains(focus, "user"), HasPreviousRelease: slices.Contains(focus, "upgrade"), HasArchiver: slices.Contains(focus, "stop-archiver"),
+			HasApplicationGateway: slices.Contains(focus, "replace-gateway"), EndsWithRestore: slices.Contains(focus, "backup"), EndsWithLastingFault: slices.Contains(focus, "cut-one-link"),
+		}
 	}
 	if s.MachineCount == 5 {
 		s.ReplicaCount = 5
@@ -60,27 +77,3 @@ func (g generator) drawInterval(mean time.Duration) time.Duration {
 }
 
 func drawElement[T any](g generator, elements ...T) T { return elements[g.IntN(len(elements))] }
-
-// action is a fault or a command, with its relative frequency. It reports whether it was applicable.
-type action struct {
-	name   string
-	weight int
-	run    func() bool
-}
-
-// runAction runs one of actions, and counts it as a path.
-func (r *run) runAction(kind string, actions []action) {
-	totalWeight := 0
-	for _, a := range actions {
-		totalWeight += a.weight
-	}
-	position := r.random.IntN(totalWeight)
-	for _, a := range actions {
-		if position -= a.weight; position < 0 {
-			if a.run() {
-				r.countPath(kind + "/" + a.name)
-			}
-			return
-		}
-	}
-}

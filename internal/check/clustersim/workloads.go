@@ -35,6 +35,7 @@ type workloads struct {
 	// runningCount counts the goroutines of startWorker.
 	runningCount int
 	keyspace
+	feedWatcher
 }
 
 // checkNames maps the promises of package history to checks.
@@ -130,6 +131,7 @@ func (r *run) startWorkloads() {
 		connection := r.dialClient()
 		r.startSampledWorkers(chaos.NewClientSender(connection))
 		r.startKeyspaceWorkers(connection)
+		go r.watchFeed(connection)
 	})
 	r.startClient(drawElement(r.random, r.applications...), "pool", func() {
 		r.startSampledWorkers(chaos.NewGatewaySender(r.cluster))

@@ -55,11 +55,12 @@ func BuildProgram(ctx context.Context, outputDirectory string) (string, error) {
 func createOverlay(ctx context.Context, standardRoot, moduleRoot string) (overlay, error) {
 	files := overlay{}
 	if err := files.applyPatches(standardRoot, standardPatches); err != nil {
-		return nil, fmt.Errorf("the patches do not fit this version of Go: %w", err)
+		return nil, fmt.Errorf("the cluster simulator cannot patch the Go release in %s: use that of go.mod, or adapt standardPatches: %w", standardRoot, err)
 	}
 	if err := files.applyPatches(moduleRoot, modulePatches); err != nil {
 		return nil, err
 	}
+	files.plantDefects(moduleRoot)
 	for path, name := range addedStandardFiles {
 		files.addFile(filepath.Join(standardRoot, path), name)
 	}

@@ -22,8 +22,10 @@ const seedTimeout = 5 * time.Minute
 type Program struct {
 	// Path is the result of BuildProgram.
 	Path string
-	// Defect, unless empty, is the name of the defect to plant.
+	// Defect, unless empty, names one of plantedDefects, or a switch of package defect.
 	Defect string
+	// Focus names faults and commands to make frequent, in a small cluster.
+	Focus []string
 	// Trace, unless nil, gets the faults, the requests and the output of all processes.
 	Trace io.Writer
 }
@@ -32,9 +34,9 @@ type Program struct {
 func (p Program) RunSeed(seed uint64) (result sim.Result) {
 	ctx, cancel := context.WithTimeout(context.Background(), seedTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, p.Path, "-seed", strconv.FormatUint(seed, 10), fmt.Sprint("-trace=", p.Trace != nil))
+	command := exec.CommandContext(ctx, p.Path, "-seed", strconv.FormatUint(seed, 10), fmt.Sprint("-trace=", p.Trace != nil), "-focus", strings.Join(p.Focus, " "))
 	var diagnostics bytes.Buffer
-	command.Env, command.Stderr = []string{"LEASEKV_DEFECT=" + p.Defect}, &diagnostics
+	command.Env, command.Stderr = []string{formatDefectVariable(p.Defect)}, &diagnostics
 	// In its own process group, a run finishes after Ctrl-C. SIGQUIT makes it print the stack of a busy loop.
 	command.SysProcAttr, command.Cancel = &syscall.SysProcAttr{Setpgid: true}, func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	if p.Trace != nil {

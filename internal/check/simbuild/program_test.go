@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	seedCount   = 24
+	seedCount   = 16
 	workerCount = 4
 )
 

@@ -63,6 +63,7 @@ func (m *Machine) EraseDisk() {
 	m.disk.createFile("/dev/null", nil, 0o666).isNull = true
 	m.WriteFile(ProgramPath, nil, 0o755)
 	m.WriteFile("/proc/meminfo", []byte("MemTotal: 67108864 kB\nMemAvailable: 60000000 kB\n"), 0o444)
+	m.WriteFile("/proc/stat", []byte("cpu  1 0 1 100 0 0 0 0 0 0\n"), 0o444)
 	m.WriteFile("/proc/loadavg", []byte("0.00 0.00 0.00 1/100 1\n"), 0o444)
 }
 

@@ -1,0 +1,59 @@
+package simbuild
+
+import (
+	"flag"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/clustersim"
+	"github.com/bellhaven-pay/leasekv/internal/check/sim"
+)
+
+// maxSeedCount is ten times the seeds that rareDefect needs on average. Any change of the source changes every run.
+const maxSeedCount = 300
+
+const rareDefect = "hedged-read-of-moved-slot-never-ends"
+
+var includesRareDefect = flag.Bool("rare-defect", false, "also plant "+rareDefect+", which takes about a minute")
+
+// detections holds the actions that expose each defect, and the checks that may report it.
+var detections = map[string]struct {
+	focus  []string
+	checks []sim.Check
+}{
+	"hedged-read-of-moved-slot-never-ends": {[]string{"shard-move", "delay-links"}, []sim.Check{sim.CheckLiveness}},
+	"gateway-scan-never-ends":              {[]string{"transfer"}, []sim.Check{sim.CheckLiveness}},
+	"feed-reorders-moved-key":              {[]string{"shard-move"}, []sim.Check{sim.CheckFeed, clustersim.CheckCut}},
+	"user-command-skips-gateways":          {[]string{"user"}, []sim.Check{clustersim.CheckAccess}},
+	"supervisor-restarts-removed-node":     {[]string{"member-replace", "member-move", "kill"}, []sim.Check{sim.CheckProcessFailure}},
+	"new-directory-counted-without-sync":   {[]string{"power-loss-of-several"}, []sim.Check{sim.CheckLiveness, sim.CheckDurability}},
+	"cut-omits-replay":                     {[]string{"export"}, []sim.Check{clustersim.CheckCut}},
+	"gateway-never-detours":                {[]string{"cut-one-link"}, []sim.Check{sim.CheckLiveness}},
+	"timeout-keeps-write":                  {[]string{"isolate"}, []sim.Check{sim.CheckConnectionOrder}},
+}
+
+// TestEveryDefectIsDetected requires a seed to violate the expected check, and the same seed to pass without the defect.
+func TestEveryDefectIsDetected(t *testing.T) {
+	for name := range plantedDefects {
+		require.Contains(t, detections, name)
+	}
+	for name, detection := range detections {
+		t.Run(name, func(t *testing.T) {
+			if name == rareDefect && !*includesRareDefect {
+				t.Skip("needs -rare-defect")
+			}
+			t.Parallel()
+			program := Program{Path: programPath, Defect: name, Focus: detection.focus}
+			var violation *sim.Violation
+			for seed := uint64(1); violation == nil || !slices.Contains(detection.checks, violation.Check); seed++ {
+				require.LessOrEqual(t, seed, uint64(maxSeedCount), "no seed violates the expected check: does the patch in plantedDefects still match?")
+				violation = program.RunSeed(seed).Violation
+			}
+			t.Log(violation)
+			program.Defect = ""
+			require.Nil(t, program.RunSeed(violation.Seed).Violation)
+		})
+	}
+}
