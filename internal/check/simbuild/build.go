@@ -81,7 +81,7 @@ func createOverlay(ctx context.Context, standardRoot, moduleRoot string) (overla
 
 func runGo(ctx context.Context, directory string, arguments ...string) (string, error) {
 	var diagnostics strings.Builder
-	command := exec.CommandContext(ctx, "go", arguments...)
+	command := exec.CommandContext(ctx, "nice", append([]string{"go"}, arguments...)...)
 	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), "CGO_ENABLED=0", "GOGC=400"), &diagnostics
 	output, err := command.Output()
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 // seedTimeout is real time, and ends a run with a busy loop. A run takes about a second.
 const seedTimeout = 5 * time.Minute
 
-// Program runs each seed in a new process.
+// Program runs each seed in a new process, with a low priority, so that it delays no test that depends on a clock.
 type Program struct {
 	// Path is the result of BuildProgram.
 	Path string
@@ -34,7 +34,7 @@ type Program struct {
 func (p Program) RunSeed(seed uint64) (result sim.Result) {
 	ctx, cancel := context.WithTimeout(context.Background(), seedTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, p.Path, "-seed", strconv.FormatUint(seed, 10), fmt.Sprint("-trace=", p.Trace != nil), "-focus", strings.Join(p.Focus, " "))
+	command := exec.CommandContext(ctx, "nice", p.Path, "-seed", strconv.FormatUint(seed, 10), fmt.Sprint("-trace=", p.Trace != nil), "-focus", strings.Join(p.Focus, " "))
 	var diagnostics bytes.Buffer
 	command.Env, command.Stderr = []string{formatDefectVariable(p.Defect)}, &diagnostics
 	// In its own process group, a run finishes after Ctrl-C. SIGQUIT makes it print the stack of a busy loop.

@@ -48,7 +48,7 @@ func TestBatchThatWaitsForSavedCommandsOutlastsCompaction(t *testing.T) {
 }
 
 func newDeleteBatch(annotations []byte) []byte {
-	return wire.AppendBytes(annotations, kv.AppendCommand(nil, &kv.Command{Op: kv.OpDelete, Keys: [][]byte{[]byte("card")}}))
+	return wire.AppendBytes(annotations, kv.AppendCommand(nil, &kv.Command{Op: kv.OpDel, Keys: [][]byte{[]byte("card")}}))
 }
 
 func TestReplacedEntryIsSavedOnlyIfItHasACommand(t *testing.T) {
