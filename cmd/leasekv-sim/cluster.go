@@ -13,7 +13,7 @@ import (
 type clusterFlags struct {
 	isEnabled bool
 	defect    string
-	focus []string
+	focus     []string
 }
 
 func (f *clusterFlags) registerFlags(command *cobra.Command) {

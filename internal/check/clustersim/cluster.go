@@ -53,7 +53,8 @@ func (r *run) createCluster() {
 	for index := range s.MachineCount {
 		m := &machine{Machine: r.kernel.AddMachine(fmt.Sprint("m", index+1), netip.AddrFrom4([4]byte{10, 0, 0, byte(index + 1)}))}
 		m.CPUCount, m.runsPreviousRelease = s.CPUCount, s.HasPreviousRelease && (index == 0 || r.random.drawBool(0.7))
-		m.StepWallClock(drawElement[time.Duration](r.random, -1, 0, 1) * r.random.drawLogUniform(time.Millisecond, maxWallClockError))
+		offset := r.random.drawLogUniform(time.Millisecond, maxWallClockError)
+		m.StepWallClock(drawElement(r.random, -offset, 0, offset))
 		r.machines, arguments = append(r.machines, m), append(arguments, m.Address.String())
 	}
 	r.firstClusterFile = r.requireCommand(arguments...).Output

@@ -95,13 +95,15 @@ func (r *run) sendReadBurst() {
 	}
 	_ = socket.SetDeadline(time.Now().Add(r.settings.FaultDuration / 2))
 	_, err = socket.Write(output)
-	for reader, replies := (respconn.Reader{}), []resp.Reply(nil); err == nil && len(keys) > 0; keys = keys[len(replies):] {
+	for reader := (respconn.Reader{}); err == nil && len(keys) > 0; {
+		var replies []resp.Reply
 		replies, err = reader.ReadReplies(socket)
 		for index, reply := range replies {
 			if actual := string(reply.Bytes); actual != keys[index] && (reply.Kind != resp.KindError || routing.ClassifyError(reply.Bytes) != routing.Refused) {
 				r.failCheck(sim.CheckConnectionOrder, "a burst of reads got %q for %s", actual, keys[index])
 			}
 		}
+		keys = keys[len(replies):]
 	}
 }
 
