@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // copier reads one snapshot of the source.
@@ -62,7 +63,7 @@ func (c *copier) readStep() (err error) {
 
 // copyChunk proposes the next steps of the export. Replicas order their records differently, so only
 // the mover that has opened an import can complete its chunks. The others wait for it until StallTimeout.
-func (m *Mover) copyChunk(source, target *Status) (delay time.Duration, err error) {
+func (m *Mover) copyChunk(now clock.Instant, source, target *Status) (delay time.Duration, err error) {
 	c, isOpen := &m.copier, target.GetPhase(m.options.ID) == kv.PhaseCopying
 	switch {
 	case isOpen && target.Move.ExportID != m.options.ExportID && defect.Move != defect.ExportsMixed,
@@ -76,9 +77,9 @@ func (m *Mover) copyChunk(source, target *Status) (delay time.Duration, err erro
 		// The replies to those steps were lost.
 		c.steps = slices.DeleteFunc(c.steps, func(step kv.MoveStep) bool { return step.Kind == kv.StepOpen || step.Number < target.Move.ChunkCount })
 	}
-	maxCount := 1
-	if isOpen && target.Timestamp != 0 { // A shard without a timestamp may run the previous release.
-		maxCount = m.pacer.getChunkCount()
+	maxCount := m.pacer.beginRound(now, m.options.StepSize)
+	if !isOpen || target.Timestamp == 0 { // A shard without a timestamp may run the previous release.
+		maxCount = 1
 	}
 	for len(c.steps) < maxCount && c.snapshot != nil && measureSteps(c.steps) < maxCount*m.options.StepSize {
 		if err := c.readStep(); err != nil {
@@ -96,7 +97,7 @@ func (m *Mover) copyChunk(source, target *Status) (delay time.Duration, err erro
 	if delay, err = m.proposeToTarget(steps...); delay == 0 {
 		c.steps = c.steps[len(steps):]
 	}
-	return max(delay, m.pacer.computeDelay(len(steps), measureSteps(steps), err != nil || m.options.IsCongested())), err
+	return max(delay, m.pacer.endRound(now, len(steps), measureSteps(steps), err != nil, m.options.IsCongested())), err
 }
 
 // measureSteps returns the size of their data. A step with a large value exceeds Options.StepSize.

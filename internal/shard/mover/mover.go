@@ -132,7 +132,7 @@ func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Dura
 	m.sourceFloor, m.targetFloor = source.carryTimestamp(target.Timestamp), target.carryTimestamp(source.Timestamp)
 	m.checkProgress(now, &source, &target)
 	m.checkTimeOffset(now, &target)
-	delay, err = m.proposeNextStep(&source, &target)
+	delay, err = m.proposeNextStep(now, &source, &target)
 	if errors.Is(err, replica.ErrImportTooLarge) || errors.Is(err, kv.ErrFeedTrimmed) {
 		m.Cancel(err)
 	}
@@ -190,7 +190,7 @@ func (m *Mover) checkTimeOffset(now clock.Instant, target *Status) {
 	m.statusTime = now
 }
 
-func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, err error) {
+func (m *Mover) proposeNextStep(now clock.Instant, source, target *Status) (delay time.Duration, err error) {
 	plan := &m.options.Plan
 	isFollowing := target.GetPhase(plan.ID) == kv.PhaseFollowing
 	switch phase := source.GetPhase(plan.ID); {
@@ -212,7 +212,7 @@ func (m *Mover) proposeNextStep(source, target *Status) (delay time.Duration, er
 	case isFollowing:
 		return m.followEffects()
 	}
-	return m.copyChunk(source, target)
+	return m.copyChunk(now, source, target)
 }
 
 // The following methods return a delay of 0 only if the step was applied.

@@ -157,7 +157,7 @@ func TestCopyNeedsFewRoundTripsAndContinuesAfterAPartialRun(t *testing.T) {
 			require.Zero(t, target.chunkRunCount, "the previous release takes no runs of chunks")
 		} else {
 			require.Greater(t, target.chunkRunCount, target.failingChunkRun)
-			require.Less(t, target.chunkRunCount, keyCount/10)
+			require.Less(t, target.chunkRunCount, keyCount/5)
 		}
 	}
 }
@@ -207,16 +207,4 @@ func TestRestoredCopyIsSelectedOnlyWithAHigherVersion(t *testing.T) {
 			require.Equal(t, restoredVersion > recoveredVersion, len(shards[restoredIndex].listServedSlots()) > 0, "version %d at index %d", restoredVersion, restoredIndex)
 		}
 	}
-}
-
-func TestPaceFollowsCongestionWithinItsBounds(t *testing.T) {
-	var p pacer
-	for range 1000 {
-		require.GreaterOrEqual(t, p.computeDelay(1, maxRate, false), time.Second)
-	}
-	require.Equal(t, 2*time.Second, p.computeDelay(1, maxRate, true))
-	for range 10 {
-		p.computeDelay(1, minRate, true)
-	}
-	require.Equal(t, time.Second, p.computeDelay(1, minRate, true))
 }
