@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/sys/hostmemory"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -74,8 +75,10 @@ func (m *Manifest) addShards(ctx context.Context, options Options, directory str
 		m.FormatVersion = cutFormatVersion
 	}
 	hasSlotTable := slices.ContainsFunc(cut.downloads, func(download shardDownload) bool { return download.hasSlotTable })
+	limits, _ := hostmemory.NewReader("/").ReadLimits() // Without them, Concurrency is the only limit.
+	memory := newReplayMemory(limits)
 	return runForShards(ctx, slot.ListShards(len(m.Shards)), options.Concurrency, func(ctx context.Context, shard int) (err error) {
-		if m.Shards[shard], err = cut.completeShardFile(ctx, shard); hasSlotTable {
+		if m.Shards[shard], err = cut.completeShardFile(ctx, shard, memory); hasSlotTable {
 			m.Shards[shard].Slots = cut.GetSlots(shard).String()
 		}
 		return err

@@ -173,7 +173,7 @@ func (c *Cut) replayCopy(ctx context.Context, shard int, state *kv.State) error 
 }
 
 // completeShardFile brings the file of shard to the cut, and returns its summary.
-func (c *Cut) completeShardFile(ctx context.Context, shard int) (summary ShardSummary, err error) {
+func (c *Cut) completeShardFile(ctx context.Context, shard int, memory replayMemory) (summary ShardSummary, err error) {
 	download := &c.downloads[shard]
 	checker := &recordChecker{slots: c.slots[shard], skipsOtherSlots: true}
 	switch isCurrent, err := c.isCopyCurrent(shard); {
@@ -185,6 +185,11 @@ func (c *Cut) completeShardFile(ctx context.Context, shard int) (summary ShardSu
 		summary, err = summarizeFile(ctx, download.path, checker)
 		return summary, cmp.Or(err, syncFile(download.path))
 	}
+	releaseMemory, err := memory.reserveMemory(ctx, download.summary.Size)
+	if err != nil {
+		return summary, err
+	}
+	defer releaseMemory()
 	state := kv.NewState()
 	defer state.Close()
 	if err := c.replayCopy(ctx, shard, state); err != nil {
