@@ -26,6 +26,11 @@ Two faults of the first version, both found by reading:
 
 A leader whose clock is far behind would hold back the resolved timestamp of the whole cluster, so its own entries are stamped at least 1 s below the median.
 
+## Steps for a node of 0.5.0
+
+Such a node refuses a step with a timestamp. At first the mover omitted it if the receiver's status had none. The simulator then found a `slots-in` 100 ms before its `slots-out`: any replica may answer a read of the status, and one that had just restarted had no timestamp.
+The mover now always sets it, and only the link to a leader of 0.5.0 removes it.
+
 ## Readers cannot choose a timestamp
 
 A carried timestamp is never limited, so whoever supplies one can move a shard's clock. `FEEDREAD` therefore only asks an idle leader to commit an entry by its own clock. A given timestamp is accepted on the admin port alone.

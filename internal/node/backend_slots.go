@@ -23,7 +23,7 @@ func (n *node) buildSlotReport() (adminapi.SlotReport, error) {
 	report := adminapi.SlotReport{
 		Status: mover.NewStatus(state),
 		Term:   route.Term, IsLeader: route.Leader == n.self.ID && !route.IsIsolated, Latencies: n.server.GetLatencies(),
-		FeedEnd: state.GetFeedEnd(), LastChangeID: state.GetLastChangeID(),
+		FeedEnd: state.GetFeedEnd(), LastChangeID: state.GetLastChangeID(), AcceptsTimestamps: true,
 	}
 	return report, state.CheckIntegrity()
 }

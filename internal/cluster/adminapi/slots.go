@@ -35,6 +35,8 @@ type SlotReport struct {
 	FeedEnd   kv.FeedID         `json:"feed_end"`
 	// LastChangeID is kv.State.GetLastChangeID.
 	LastChangeID kv.FeedID `json:"last_change_id,omitzero"`
+	// AcceptsTimestamps is false from release 0.5.0, which refuses a step with a kv.MoveStep.Timestamp.
+	AcceptsTimestamps bool `json:"accepts_timestamps,omitempty"`
 	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request,
 	// and the shard awaits no reassignment.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`

@@ -113,6 +113,9 @@ func (l *Link) ReadStatus() (mover.Status, error) {
 // ProposeStep implements mover.Shard.
 func (l *Link) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	return l.callLeader(func(ctx context.Context) (adminapi.StepResult, error) {
+		if !l.report.AcceptsTimestamps {
+			step.Timestamp = 0
+		}
 		return l.client.ProposeMoveStep(ctx, l.leader, step)
 	})
 }

@@ -129,7 +129,7 @@ func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Dura
 	if outcome = m.options.decideOutcome(&source, &target); outcome != OutcomePending {
 		return outcome, 0, nil
 	}
-	m.sourceFloor, m.targetFloor = source.carryTimestamp(target.Timestamp), target.carryTimestamp(source.Timestamp)
+	m.sourceFloor, m.targetFloor = target.Timestamp, source.Timestamp
 	m.checkProgress(now, &source, &target)
 	m.checkTimeOffset(now, &target)
 	delay, err = m.proposeNextStep(now, &source, &target)

@@ -44,10 +44,10 @@ type Reassignment struct {
 // error is ErrSuperseded or a MissingSlotsError: both need a new Reassignment.
 func (r *Reassignment) AdvanceReassignment() (isComplete bool, err error) {
 	statuses, fencedCount := make([]kv.SlotStatus, len(r.Participants)), 0
-	answers := make([]Status, len(r.Participants))
+	var highest kv.Timestamp
 	for index, participant := range r.Participants {
 		status, err := participant.Shard.ReadStatus()
-		switch statuses[index], answers[index] = status.SlotStatus, status; {
+		switch statuses[index], highest = status.SlotStatus, max(highest, status.Timestamp); {
 		case err != nil:
 		case status.Epoch > participant.Epoch || status.HighestID > r.ID:
 			err = ErrSuperseded
@@ -68,21 +68,17 @@ func (r *Reassignment) AdvanceReassignment() (isComplete bool, err error) {
 	if !slices.ContainsFunc(statuses, isFenced) {
 		return fencedCount == len(statuses), nil
 	}
-	return false, r.assignSlots(statuses, answers)
+	return false, r.assignSlots(statuses, highest)
 }
 
 // assignSlots selects the same shards whether or not statuses show some of its own steps: those only
 // raise the rank of a selected copy, and remove other copies.
-func (r *Reassignment) assignSlots(statuses []kv.SlotStatus, answers []Status) error {
-	var highest kv.Timestamp
-	for _, answer := range answers {
-		highest = max(highest, answer.Timestamp)
-	}
+func (r *Reassignment) assignSlots(statuses []kv.SlotStatus, highest kv.Timestamp) error {
 	selected, err := selectCopies(statuses, r.rankCopy)
 	for index := 0; err == nil && index < len(statuses); index++ {
 		if participant := &r.Participants[index]; statuses[index].GetPhase(r.ID) == kv.PhaseFenced {
 			_, err = proposeSteps(participant.Shard, kv.MoveStep{
-				Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index], Timestamp: answers[index].carryTimestamp(highest),
+				Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index], Timestamp: highest,
 			})
 		}
 	}

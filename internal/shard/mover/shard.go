@@ -22,14 +22,6 @@ func NewStatus(state *kv.State) Status {
 	return Status{SlotStatus: state.ExportSlotStatus(), DataSize: state.GetDataSize(), Timestamp: state.GetTimestamp()}
 }
 
-// carryTimestamp returns the kv.MoveStep.Timestamp of a step for the shard of s. One without a timestamp may run the previous release.
-func (s *Status) carryTimestamp(cause kv.Timestamp) kv.Timestamp {
-	if s.Timestamp == 0 {
-		return 0
-	}
-	return cause
-}
-
 // Shard reaches the replicas of one shard. Its methods block. Any replica may answer a read, however stale it is.
 type Shard interface {
 	ReadStatus() (Status, error)
