@@ -136,6 +136,10 @@ func dialWithClock(ctx context.Context, options Options, resolver *net.Resolver,
 		Addresses: options.Addresses, ClusterID: options.ClusterID, Incarnation: options.Incarnation,
 		RetryTimeout: options.RetryTimeout, DialConnection: options.DialConnection,
 	}
+	if options.Incarnation == "" && !options.AllowAnyIncarnation {
+		return nil, fmt.Errorf("%w: Options.Incarnation is required, because an address can lead to another cluster: %s",
+			ErrInvalidArgument, discovery.SuggestIncarnation(ctx, discoveryOptions, `Incarnation: "%s"`))
+	}
 	tracker, table, err := discovery.DiscoverCluster(ctx, discoveryOptions)
 	if errors.Is(err, ErrWrongNode) {
 		return nil, fmt.Errorf("leasekv: check Options.Addresses, ClusterID and Incarnation: %w", err)

@@ -83,6 +83,20 @@ func TestDialIgnoresANodeOfAnotherOriginThatIsCutOff(t *testing.T) {
 	}
 }
 
+func TestDialWithoutAnIncarnationUsesNoCluster(t *testing.T) {
+	nodes := startMockCluster(t, 1, 2)[0]
+	intended, foreign := nodes[0], nodes[1]
+	assignOrigin(restoredOrigin, foreign)
+	intended.stopNode()
+	for address, expected := range map[string]string{foreign.address: `add Incarnation: "` + restoredOrigin + `"`, intended.address: `add Incarnation: "INCARNATION"`} {
+		var unpinned Options
+		unpinned.Addresses, unpinned.ClusterID = []string{intended.address, address}, "blue"
+		_, err := Dial(t.Context(), unpinned)
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func TestDialAcceptsOnlyThePinnedIncarnation(t *testing.T) {
 	nodes := startMockCluster(t, 1, 2)[0]
 	assignOrigin(originalOrigin, nodes[0])

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -18,6 +19,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/node/gateway"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 )
@@ -76,6 +79,9 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 			if options.MaxConnections < 1 || options.MaxConnections > maxGatewayConnections {
 				return fmt.Errorf("--max-connections %d must be between 1 and %d", options.MaxConnections, maxGatewayConnections)
 			}
+			if source.clusterFile == "" && options.Incarnation == "" && !source.allowsAnyIncarnation {
+				return source.describeMissingIncarnation(command.Context(), &options)
+			}
 			options.ListenAddress, options.Logger = cmp.Or(options.ListenAddress, defaultGatewayAddress), newLogger(command)
 			options.OnReady = func(address string) { fmt.Fprintln(command.OutOrStdout(), "ready: the gateway listens on", address) }
 			if supervisorFD != 0 {
@@ -132,6 +138,13 @@ func (f *gatewayFlags) configureFromSeeds(options *gateway.Options) (err error) 
 		options.Security, err = security.OpenGatewayStore(directory, f.certificateFile)
 	}
 	return err
+}
+
+func (f *gatewayFlags) describeMissingIncarnation(ctx context.Context, options *gateway.Options) error {
+	remedy := discovery.SuggestIncarnation(ctx, discovery.Options{
+		Addresses: f.seeds, ClusterID: options.ClusterID, DialConnection: respconn.NewSecureDialer(respconn.DialTCP, options.GetCredentials),
+	}, "--incarnation %s")
+	return fmt.Errorf("--seeds needs --incarnation, because an address can lead to another cluster: %s", remedy)
 }
 
 func (f *gatewayFlags) loadCluster() (*topology.Cluster, error) {

@@ -17,8 +17,7 @@ If all addresses lead to the foreign cluster, as after their reuse, the client g
 **An attempt that failed.** A build refused to start if any silent address was no member. `dial_takes_foreign_cluster_in_outage` passed, but `TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses` failed for healthy clusters with one retired address.
 Replacing one seed machine would then keep every application from starting, while aliases and reused addresses would still mislead it. A record of former members cannot prevent that, because clusters have kept only their recent ones.
 
-**Tests.** `TestDialComparesSlowAddresses`, `TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses` and test/stockclients/seeds_test.go. On real processes, `Dial` fails with `ErrWrongNode` in both cases.
+**The incarnation is now required.** Since no rule on addresses can be right in both runs, `Dial` and `gateway --seeds` fail without one, and print the one that the addresses report. A machine's gateway takes that of its supervisor. The pin also works at a gateway's address, through its `upstream_cluster`.
+The rules above on silent addresses, members and nearby ports were deleted; a0636d5d has them. With `AllowAnyIncarnation`, only the addresses that answer within 1 s of the first are compared. The examples for Redis libraries keep their own comparison.
 
-**Cost.** A silent address delays `Dial` by 1 s, and a silent majority by 5 s. A program whose addresses are mostly retired machines does not start. An example that cannot decide waits 2 s.
-
-The expected failure `dial_takes_foreign_cluster_in_outage` in test/knownissues shows what remains.
+**Tests.** `TestDialWithoutAnIncarnationUsesNoCluster`, `TestDialAcceptsOnlyThePinnedIncarnation`, `TestGoClientOfAGatewayRefusesTheFeedAndAnotherCluster` and test/stockclients/seeds_test.go.

@@ -120,8 +120,8 @@ func TestInvalidFlagsAreRefused(t *testing.T) {
 	for expected, arguments := range map[string]string{
 		"[seeds config] is required": "",
 		"missing port":               "--seeds 127.0.0.1",
-		"between 1s and 50s":         "--seeds 127.0.0.1:1 --retry-timeout 1h",
-		"300ms must be between":      "--seeds 127.0.0.1:1 --retry-timeout 300ms",
+		"between 1s and 50s":         "--seeds 127.0.0.1:1 --allow-any-incarnation --retry-timeout 1h",
+		"300ms must be between":      "--seeds 127.0.0.1:1 --allow-any-incarnation --retry-timeout 300ms",
 		"missing [certificate]":      "--seeds 127.0.0.1:1 --security-dir .",
 	} {
 		require.Contains(t, testcluster.RequireFailure(t, strings.Fields("gateway "+arguments)...), expected)

@@ -28,6 +28,7 @@ func TestPinnedIncarnationExcludesOtherClusters(t *testing.T) {
 
 	seeds := strings.Join(slices.Concat(foreign.GetAddresses(), intended.GetAddresses()), ",")
 	require.Contains(t, testcluster.RequireFailure(t, "gateway", "--seeds", seeds, "--incarnation", "blue"), "16 hexadecimal digits")
+	require.Contains(t, testcluster.RequireFailure(t, "gateway", "--seeds", intended.GetAddresses()[0]), "add --incarnation "+incarnation)
 	current := runGateway(t, "--seeds", seeds, "--incarnation", incarnation)
 	pinned, unpinned := dialServer(t, current.address), dialServer(t, current.address)
 	unpinned.runScript("SET card 1 => OK")

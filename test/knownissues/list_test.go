@@ -31,7 +31,6 @@ var knownIssues = []knownIssue{
 	{script: "foreign_whole_shard", variant: "reboot", lacksIdentityFile: true},
 	{script: "foreign_directories_without_origin", variant: "majority"},
 	{script: "survivor_returns_after_undo", variant: "default"},
-	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 	{script: "abandoned_pipeline_executes_after_outage", variant: "default", isRace: true},
 

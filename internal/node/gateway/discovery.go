@@ -46,8 +46,17 @@ func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *rou
 	if err != nil {
 		return nil, nil, err
 	}
+	incarnation := g.options.Incarnation
+	if g.options.LoadCluster != nil { // The supervisor records each init and restore of the machine.
+		cluster, err := g.options.LoadCluster()
+		if err != nil {
+			return nil, nil, err
+		} else if cluster.Incarnation != 0 {
+			incarnation = cluster.Incarnation.String()
+		}
+	}
 	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
-		Addresses: seeds, ClusterID: g.options.ClusterID, Incarnation: g.options.Incarnation, RetryTimeout: g.options.RetryTimeout,
+		Addresses: seeds, ClusterID: g.options.ClusterID, Incarnation: incarnation, RetryTimeout: g.options.RetryTimeout,
 		DialConnection: respconn.NewSecureDialer(g.options.paths.detours.DialAddress, g.options.GetCredentials),
 	})
 	if err == nil && !tracker.HasClusterID() {

@@ -6,8 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 func TestWorkerUsesNoNodeBeforeItHasAdoptedItsIncarnation(t *testing.T) {
@@ -26,4 +28,13 @@ func TestWorkerUsesNoNodeBeforeItHasAdoptedItsIncarnation(t *testing.T) {
 	require.Error(t, w.backend.verifyIdentity(identity, 0))
 	w.adoptIncarnation()
 	require.NoError(t, w.backend.verifyIdentity(identity, 0))
+}
+
+func TestGatewayOfAMachineUsesOnlyTheIncarnationOfThatMachine(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.NewContext(t)
+	g := &gateway{options: Options{ListSeeds: func() ([]string, error) { return cluster.GetAddresses(), nil }, RetryTimeout: testcluster.Timeout}}
+	g.options.paths = newPaths(ctx, &g.options)
+	g.options.LoadCluster = func() (*topology.Cluster, error) { return cluster.Topology.AdoptIncarnation(7), nil }
+	_, _, err := g.discoverCluster(ctx)
+	require.ErrorIs(t, err, routing.ErrWrongOrigin)
 }
