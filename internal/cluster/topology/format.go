@@ -22,7 +22,7 @@ read_mode = %q
 request_timeout = "%v"
 
 # How long the request ID of a DEBIT or CREDIT is remembered, at least.
-# Nodes use no less than 1 minute and 4 election timeouts.
+# Nodes use no less than 2 minutes and 4 election timeouts.
 request_id_retention = "%v"
 
 # How long a shard's preferred leader must be caught up and stable before leadership returns to it.
