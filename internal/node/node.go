@@ -377,7 +377,7 @@ func (n *node) processIteration() time.Duration {
 		n.replica.SetMachineBusy(n.sharedLog != nil && n.sharedLog.IsMachineBusy())
 	}
 	sleep := min(n.replica.Process(), n.members.processChanges(), n.slotTracker.processChanges(), n.server.Process(), n.network.gossip.Process())
-	n.restorer.updateProcessors(n.replica.IsRestoring())
+	n.updateRestorer()
 	n.loop.MutePassiveConns(n.replica.GetBatchDelay())
 	return sleep
 }

@@ -18,9 +18,8 @@ const (
 	moveDelay = 20 * time.Millisecond
 )
 
-// placer moves the process between the leaders' CPUs and the followers'. A shard without a leader
-// may be waiting for this node, which then loads its data on all of them
-// (journal/cpu-placement.md).
+// placer moves the process between the leaders' CPUs and the followers'. It loads its data on all of them
+// if its shard, which may be waiting for it, or its host has no leader (journal/cpu-placement.md).
 type placer struct {
 	node                               *node
 	loadCPUs, leaderCPUs, followerCPUs unix.CPUSet
@@ -63,7 +62,7 @@ func (p *placer) scheduleLoadCheck() {
 func (p *placer) updateLoadPlacement() {
 	switch replica := p.node.replica; {
 	case replica.IsLoaded():
-	case replica.GetRoute().ReportedLeader != raft.None:
+	case !p.node.canRestoreOnAllCPUs():
 		p.scheduleLoadCheck()
 	default:
 		p.nextCPUs = &p.loadCPUs

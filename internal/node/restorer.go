@@ -2,21 +2,33 @@ package node
 
 import (
 	"runtime"
+	"sync/atomic"
+	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 	"github.com/bellhaven-pay/leasekv/internal/sys/schedule"
 )
 
-// maxRestoreWorkerCount is the number of CPUs that restore a snapshot as fast as a disk reads it.
-const maxRestoreWorkerCount = 8
+const (
+	// Two workers overlap the disk with the CPU. Eight restore a snapshot as fast as a disk reads it.
+	minRestoreWorkerCount = 2
+	maxRestoreWorkerCount = 8
+	// Beside a leader, a restore that no shard waits for takes the host's CPUs divided by servingHostDivisor.
+	servingHostDivisor = 4
+	// A leader renews SharedCounters.LeaderTime every leaderMarkInterval, or with its next heartbeat. The mark counts for leaderMarkLifetime.
+	leaderMarkInterval = 100 * time.Millisecond
+	leaderMarkLifetime = time.Second
+)
 
 // restorer lends the host's CPUs to a load or a received snapshot. At other times, each further processor of the Go runtime
 // would only cost memory and wake-ups.
 type restorer struct {
 	host *schedule.Host
-	// usualProcessorCount is GOMAXPROCS before the restore in progress, or 0.
+	// workerCount is 0 unless a restore is in progress. usualProcessorCount is GOMAXPROCS before that.
+	workerCount         atomic.Int64
 	usualProcessorCount int
 }
 
@@ -40,17 +52,47 @@ func countUsableCPUs() int {
 	return runtime.GOMAXPROCS(0)
 }
 
-func (r *restorer) updateProcessors(isRestoring bool) {
-	switch {
-	case isRestoring && r.usualProcessorCount == 0:
-		r.usualProcessorCount = runtime.GOMAXPROCS(min(r.host.CPUCount, maxRestoreWorkerCount) + processorCount)
-	case !isRestoring && r.usualProcessorCount != 0:
+// updateRestorer runs in every iteration of the loop.
+func (n *node) updateRestorer() {
+	if n.hostCounters != nil && n.replica.IsLeader() {
+		if now := (clock.System{}).Now().Raw; now.Sub(clock.Instant(n.hostCounters.LeaderTime.Load())) >= leaderMarkInterval {
+			n.hostCounters.LeaderTime.Store(int64(now))
+		}
+	}
+	workerCount := 0
+	if n.replica.IsRestoring() {
+		if workerCount = n.restorer.host.CPUCount; !n.canRestoreOnAllCPUs() {
+			workerCount /= servingHostDivisor
+		}
+		workerCount = min(max(workerCount, minRestoreWorkerCount), maxRestoreWorkerCount)
+	}
+	n.restorer.setWorkerCount(workerCount)
+}
+
+// canRestoreOnAllCPUs reports whether the node's shard has no leader, or its host is known to have none.
+func (n *node) canRestoreOnAllCPUs() bool {
+	if route := n.replica.GetRoute(); route.Leader == raft.None && route.ReportedLeader == raft.None {
+		return true
+	}
+	return n.hostCounters != nil && clock.System{}.Now().Raw.Sub(clock.Instant(n.hostCounters.LeaderTime.Load())) > leaderMarkLifetime
+}
+
+func (r *restorer) setWorkerCount(count int) {
+	previous := int(r.workerCount.Load())
+	if count == previous {
+		return
+	}
+	switch r.workerCount.Store(int64(count)); {
+	case previous == 0:
+		r.usualProcessorCount = runtime.GOMAXPROCS(count + processorCount)
+	case count == 0:
 		runtime.GOMAXPROCS(r.usualProcessorCount)
-		r.usualProcessorCount = 0
+	default:
+		runtime.GOMAXPROCS(count + processorCount)
 	}
 }
 
-// runTasks is a parallel.Runner that leaves one processor to the event loop.
+// runTasks is a parallel.Runner.
 func (r *restorer) runTasks(taskCount int, task func(index int)) {
-	parallel.RunOnGoroutines(min(runtime.GOMAXPROCS(0)-1, maxRestoreWorkerCount), taskCount, task)
+	parallel.RunOnGoroutines(int(r.workerCount.Load()), taskCount, task)
 }

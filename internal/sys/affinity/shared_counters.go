@@ -17,7 +17,9 @@ import (
 type SharedCounters struct {
 	// RequestLoad is the weighted number of requests that the nodes have answered.
 	RequestLoad atomic.Uint64
-	Schedule    schedule.Table
+	// LeaderTime is a recent raw clock.Instant at which one of the nodes has led.
+	LeaderTime atomic.Int64
+	Schedule   schedule.Table
 }
 
 const (
