@@ -39,7 +39,7 @@ func (r *batchReporter) reportNewBatches() {
 func (r *batchReporter) sendReport(id raft.NodeID) {
 	n := r.node
 	if peer, found := n.members.view.Load().FindNode(id); found && peer.Shard == n.self.Shard {
-		n.network.sendFrame(id, transport.ChannelBatches, r.detector.EncodeReport(n.replica, id, n.network.transport.GetVersion(id)))
+		n.network.sendFrame(id, transport.ChannelBatches, r.detector.EncodeReport(n.replica, id))
 	}
 }
 

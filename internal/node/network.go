@@ -84,7 +84,7 @@ func newNetwork(node *node) *network {
 
 // Send implements replica.Network.
 func (n *network) Send(message *raft.Message) {
-	n.payload = raft.AppendMessage(n.payload[:0], message, n.transport.GetVersion(message.To))
+	n.payload = raft.AppendMessage(n.payload[:0], message)
 	n.sendFrame(message.To, transport.ChannelRaft, n.payload)
 }
 
@@ -168,7 +168,7 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 }
 
 func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
-	message, err := n.decoder.DecodeMessage(payload, n.transport.GetVersion(peer))
+	message, err := n.decoder.DecodeMessage(payload)
 	if err != nil {
 		return err
 	}

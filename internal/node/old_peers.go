@@ -12,7 +12,7 @@ import (
 func (n *network) checkPeerRelease(peer raft.NodeID) error {
 	state := n.node.store.GetHardState()
 	shard, _ := n.transport.FindPeerShard(peer)
-	if state.IsRecovering || state.FeatureVersion != raft.FeatureVersionTransactions || shard != n.node.self.Shard || n.transport.GetVersion(peer) > raft.TaggedProtocolVersion {
+	if state.IsRecovering || state.FeatureVersion != raft.FeatureVersionTransactions || shard != n.node.self.Shard || n.transport.GetVersion(peer) > raft.OldestProtocolVersion {
 		return nil
 	}
 	return fmt.Errorf("node %d runs an earlier release, and the shard still has the feature version of 0.4.0: %s", peer, adminapi.UpgradeAdvice)

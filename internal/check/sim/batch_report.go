@@ -42,6 +42,6 @@ func (n *node) checkBatchReport() {
 			c.reportViolation(CheckDurability, "a batch report would make the intact %v recover: %v", n, observer.cause)
 		}
 	}
-	receiveReport(n.id, p.copyDetector.EncodeReport(p.replica, raft.None, raft.NewestProtocolVersion))
-	*echoed = echoedReport{p.copyDetector.EncodeReport(p.replica, n.id, raft.NewestProtocolVersion), p, batch, grantIndex}
+	receiveReport(n.id, p.copyDetector.EncodeReport(p.replica, raft.None))
+	*echoed = echoedReport{p.copyDetector.EncodeReport(p.replica, n.id), p, batch, grantIndex}
 }

@@ -29,7 +29,7 @@ func TestLeaderReleasesAlthoughEachReconnectionConfirmsARound(t *testing.T) {
 			}
 			truncated, peer, remaining := *message, message.To, reconnectionPeriod-(c.now-startTime)%reconnectionPeriod
 			truncated.Entries, blockedUntil[peer] = message.Entries[:1], c.now+remaining
-			c.transmitMessage(&c.links[leader.id][peer], c.nodes[peer-1], raft.AppendMessage(nil, &truncated, raft.NewestProtocolVersion))
+			c.transmitMessage(&c.links[leader.id][peer], c.nodes[peer-1], raft.AppendMessage(nil, &truncated))
 			c.scheduleTask(remaining, func() { leader.postTask(func() { leader.process.replica.ReportConnected(peer) }) })
 			return true
 		}

@@ -69,7 +69,7 @@ func (i *faultGenerator) leaveMemoryForOneCopy(target *node, duration time.Durat
 		copySize := max(state.GetMemoryUsage()+state.GetFeedStatus().RetainedBytes, leader.process.store.GetSnapshotSize())
 		target.setMemoryLimits(replica.MemoryLimit{Name: "host", TotalSize: totalSize, AvailableSize: reservedSize + copySize*9/8 - 64})
 	}
-	if i.runUntil(span, func() bool { return i.paths[path] > previousCount }) {
+	if i.runUntil(2*span, func() bool { return i.paths[path] > previousCount }) {
 		if i.random.drawBool(0.5) {
 			target.setMemoryLimits()
 			i.runFor(i.random.drawUniform(0, 4*i.computeCommitTime()))

@@ -278,7 +278,7 @@ func (f *fork) recoversErasedKey(seed *node) (found bool) {
 }
 
 func (f *fork) deliverBatchReport(from, to *node) {
-	report := from.process.copyDetector.EncodeReport(from.process.replica, to.id, raft.NewestProtocolVersion)
+	report := from.process.copyDetector.EncodeReport(from.process.replica, to.id)
 	to.postTask(func() {
 		f.requireCondition(to.process.copyDetector.ReceiveReport(to.process.replica, from.id, report) == nil, "the report is valid")
 	})

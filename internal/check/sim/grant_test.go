@@ -122,7 +122,7 @@ func TestRefusedVoteRequestsKeepGrantsOpen(t *testing.T) {
 		sendRequests = func() {
 			for _, n := range f.listOtherNodes(candidate) {
 				request := raft.Message{Type: raft.MessageVote, From: candidate.id, To: n.id, Term: term, Vote: &raft.VoteRequest{}}
-				n.postInput(input{message: raft.AppendMessage(nil, &request, raft.NewestProtocolVersion)})
+				n.postInput(input{message: raft.AppendMessage(nil, &request)})
 			}
 			f.scheduleTask(f.settings.Timing.HeartbeatInterval/2, sendRequests)
 		}

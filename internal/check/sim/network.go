@@ -59,7 +59,7 @@ type unreliability struct {
 func (n *node) Send(message *raft.Message) {
 	c := n.cluster
 	isDamaged := c.damageEntries != nil && c.damageEntries(n, message.Entries)
-	c.buffer = raft.AppendMessage(c.buffer[:0], message, raft.NewestProtocolVersion)
+	c.buffer = raft.AppendMessage(c.buffer[:0], message)
 	c.fingerprint = (c.fingerprint+uint64(c.now))*0x9e3779b97f4a7c15 ^ xxhash.Sum64(c.buffer)
 	c.checkCommitReport(n, message)
 	c.checkServiceClaims(n, message)
@@ -109,7 +109,7 @@ func findMaxIndex(message *raft.Message) raft.Index {
 }
 
 func isDecodable(encoded []byte) bool {
-	_, err := new(raft.MessageDecoder).DecodeMessage(encoded, raft.NewestProtocolVersion)
+	_, err := new(raft.MessageDecoder).DecodeMessage(encoded)
 	return err == nil
 }
 

@@ -357,7 +357,7 @@ func (p *process) handleInputs() {
 			next.run()
 			continue
 		}
-		message, err := p.decoder.DecodeMessage(next.message, raft.NewestProtocolVersion)
+		message, err := p.decoder.DecodeMessage(next.message)
 		if err != nil {
 			c.reportViolation(CheckProcessFailure, "%v cannot decode a message: %v", p.node, err)
 		}

@@ -115,7 +115,7 @@ func (c *cluster) omitCopiedEntries() {
 		}
 		answer := *message
 		answer.Entries = nil
-		c.transmitMessage(&c.links[answer.From][answer.To], c.nodes[answer.To-1], raft.AppendMessage(nil, &answer, raft.NewestProtocolVersion))
+		c.transmitMessage(&c.links[answer.From][answer.To], c.nodes[answer.To-1], raft.AppendMessage(nil, &answer))
 		return true
 	}
 }

@@ -168,7 +168,7 @@ func (s *script) changeMembership(n *node, a arguments) {
 
 func (n *node) receiveMessage(message raft.Message) {
 	message.To, message.History = n.id, n.process.replica.GetHistory()
-	n.postInput(input{message: raft.AppendMessage(nil, &message, raft.NewestProtocolVersion)})
+	n.postInput(input{message: raft.AppendMessage(nil, &message)})
 }
 
 // requestVote delivers to n a pre-vote and a vote request for the next term, from a candidate

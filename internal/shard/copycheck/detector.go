@@ -108,10 +108,10 @@ func (d *Detector) EndInterval() { d.isInInterval = false }
 
 // EncodeReport returns the last synced batches of this node and of peer. A report must precede the Raft messages
 // of a new connection, so that an outdated copy answers none as a voter.
-func (d *Detector) EncodeReport(replica Replica, peer raft.NodeID, version raft.ProtocolVersion) []byte {
+func (d *Detector) EncodeReport(replica Replica, peer raft.NodeID) []byte {
 	own, known := d.getSyncedBatch(replica), d.peers[peer]
 	report := appendSyncedBatch(appendSyncedBatch(nil, own), known)
-	if version >= raft.TaggedProtocolVersion && !defect.ReportOmitsSharedLog {
+	if !defect.ReportOmitsSharedLog {
 		report = wire.AppendUint(wire.AppendUint(report, own.grantIndex), known.grantIndex)
 	}
 	return report

@@ -36,8 +36,6 @@ type keyTable struct {
 	snapshot *keySnapshot
 	scratch  []byte
 	fields   fieldCache
-	// descriptorCount is the number of stored records with a descriptor.
-	descriptorCount int
 	// hasUndeclaredAttributes is that of State.HasUndeclaredAttributes.
 	hasUndeclaredAttributes bool
 	// isCorrupt is set by the first checksum mismatch.
@@ -178,9 +176,6 @@ func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals
 		if cell < counter.cursor {
 			counter.countRecord(record, t.now.value, change.count)
 		}
-	}
-	if record.descriptor != 0 {
-		t.descriptorCount += change.count
 	}
 	if record.expiry != noExpiry && t.deadlines != nil && change.count > 0 {
 		t.deadlines.addRecord(cell, record.expiry)

@@ -87,7 +87,10 @@ func TestStateBeforeTheUpgradeIsThatOfThePreviousRelease(t *testing.T) {
 		"934d16f7c71f43536f4c30b10a5a04ec4b7da33b146779"
 	state := newTestState(t, 1)
 	applyReleasedCommands(t, state)
-	require.Equal(t, expected, hex.EncodeToString(slices.Concat(takeSnapshot(state)...)))
+	actual := slices.Concat(takeSnapshot(state)...)
+	actual[1] = baseSnapshotVersion
+	require.Equal(t, expected, hex.EncodeToString(actual))
+	require.Equal(t, state.GetHash(), restoreState(t, 2, [][]byte{actual}).GetHash())
 	require.Equal(t, ResultUntrackedDebit, applyCommand(t, state, newSettlement(OpVoid, newDebit("card", 60, "debit"))).Kind)
 }
 

@@ -25,8 +25,6 @@ type requestTable struct {
 	blocks           []requestBlock
 	freeBlockNumbers []int
 	live             totals
-	// hasGenerations is set by the first request with a generation.
-	hasGenerations bool
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
 	// checksumUsage is the part of getMemoryUsage that the checksums cause.
@@ -93,7 +91,6 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	}
 	hash := xxhash.Sum64(encoded)
 	t.index.insertEntry(t.writeRequest(t.reserveRequest(queue, len(encoded)), encoded, hash))
-	t.hasGenerations = t.hasGenerations || hasGeneration(encoded)
 	t.extendLiveRange(queue, expiry, summarizeRequest(hash, expiry))
 }
 

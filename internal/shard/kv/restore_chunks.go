@@ -40,10 +40,9 @@ type recordRun struct {
 	recordShape
 	start, end int
 	totals
-	checksumUsage int64
-	holdCount     int
-	// hasNewAttributes is true if a key has extended attributes, or a request a generation.
-	hasNewAttributes bool
+	checksumUsage         int64
+	holdCount             int
+	hasExtendedAttributes bool
 	// firstEntry is the position of the first record among the deferred entries of its index. isStored is false if it has none.
 	firstEntry int
 	isStored   bool
@@ -51,10 +50,9 @@ type recordRun struct {
 
 // recordShape holds all that the totals of a table distinguish in a record.
 type recordShape struct {
-	kind          RecordKind
-	hasDescriptor bool
-	class         int
-	expiry        raft.LogTime
+	kind   RecordKind
+	class  int
+	expiry raft.LogTime
 }
 
 func (k RecordKind) isTableKind() bool {
@@ -125,11 +123,11 @@ func (c *scannedChunk) addRecord(shape recordShape, record scannedRecord) *recor
 func (c *scannedChunk) addTableRecord(record *Record, start int) {
 	stored := &record.stored
 	summary, class := summarizeRecord(stored), stored.findCellClass()
-	run := c.addRecord(recordShape{record.Kind, stored.descriptor != 0, class, stored.expiry}, scannedRecord{start: start, end: start + len(stored.encoded), hash: summary.hash})
+	run := c.addRecord(recordShape{record.Kind, class, stored.expiry}, scannedRecord{start: start, end: start + len(stored.encoded), hash: summary.hash})
 	run.addTotals(summary)
 	run.checksumUsage += stored.computeChecksumUsage(newCellReference(class, 0))
 	run.holdCount += record.holdCount
-	run.hasNewAttributes = run.hasNewAttributes || stored.descriptor != 0 && hasExtendedAttributes(stored.getAttributes())
+	run.hasExtendedAttributes = run.hasExtendedAttributes || stored.descriptor != 0 && hasExtendedAttributes(stored.getAttributes())
 }
 
 func (c *scannedChunk) addRequest(record *Record, end int) {
@@ -137,7 +135,6 @@ func (c *scannedChunk) addRequest(record *Record, end int) {
 	hash := xxhash.Sum64(encoded)
 	run := c.addRecord(recordShape{kind: RecordRequest, expiry: record.Time}, scannedRecord{start: end - len(encoded), end: end, hash: hash})
 	run.addTotals(summarizeRequest(hash, record.Time))
-	run.hasNewAttributes = run.hasNewAttributes || hasGeneration(encoded)
 }
 
 func (c *scannedChunk) getEncoding(record *scannedRecord) []byte {
@@ -158,7 +155,7 @@ func (s *State) reserveRuns(chunk *scannedChunk) error {
 		case run.kind.isTableKind():
 			s.getTable(run.kind).reserveRun(run, chunk)
 			s.holds.holdCount += run.holdCount
-			s.keys.hasUndeclaredAttributes = s.keys.hasUndeclaredAttributes || run.hasNewAttributes && !s.hasExtendedRecords()
+			s.keys.hasUndeclaredAttributes = s.keys.hasUndeclaredAttributes || run.hasExtendedAttributes && !s.hasExtendedRecords()
 		default:
 			if err := decodeChunk(chunk.getEncoding(&chunk.records[run.start]), s.restoreRecord); err != nil {
 				return err
@@ -193,7 +190,7 @@ func (t *requestTable) reserveRun(run *recordRun, records []scannedRecord) {
 		records[index].target = t.reserveRequest(queue, records[index].end-records[index].start)
 	}
 	t.extendLiveRange(queue, run.expiry, run.totals)
-	run.firstEntry, t.hasGenerations = t.index.reserveDeferredEntries(len(records)), t.hasGenerations || run.hasNewAttributes
+	run.firstEntry = t.index.reserveDeferredEntries(len(records))
 }
 
 func (s *State) copyRuns(chunk *scannedChunk) {

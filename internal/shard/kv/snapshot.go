@@ -70,10 +70,7 @@ func (s *State) selectSnapshotVersion() byte {
 	if s.hasExtendedRecords() {
 		return extendedSnapshotVersion
 	}
-	if s.IsTrackingChanges() || s.feed.isActive() || s.keys.descriptorCount > 0 || s.hasPayments() || s.requests.hasGenerations {
-		return snapshotVersion
-	}
-	return baseSnapshotVersion
+	return snapshotVersion
 }
 
 // AppendChunk appends the next records, in some tens of microseconds, and reports whether they

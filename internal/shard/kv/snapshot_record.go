@@ -8,7 +8,7 @@ import (
 
 // The versions of the snapshot format. 2 is reserved.
 const (
-	// baseSnapshotVersion has only keys without a descriptor and requests without a generation. Release 0.3.0 reads no other.
+	// baseSnapshotVersion is a subset of snapshotVersion, which is no longer written.
 	baseSnapshotVersion = 1
 	snapshotVersion     = 3
 	// extendedSnapshotVersion is that of a state with hasExtendedRecords. Release 0.4.0 does not read it.

@@ -7,9 +7,7 @@ type ProtocolVersion uint64
 
 // The versions that this build speaks. The oldest is that of release 0.5.0.
 const (
-	// TaggedProtocolVersion is the first version whose hellos and messages end with tagged fields.
-	TaggedProtocolVersion ProtocolVersion = 6
-	OldestProtocolVersion                 = TaggedProtocolVersion
+	OldestProtocolVersion ProtocolVersion = 6
 	// UsersProtocolVersion is the first version in which the peers of a secured shard state their users.
 	UsersProtocolVersion  ProtocolVersion = 7
 	NewestProtocolVersion                 = UsersProtocolVersion

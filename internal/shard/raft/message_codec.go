@@ -30,7 +30,6 @@ type controlFields struct {
 	promise    PromiseRecord
 }
 
-// The tagged fields are zero in a message from or to a peer before TaggedProtocolVersion.
 var (
 	taggedHeaderFields = wire.TaggedFields[Message]{
 		wire.NewEncodedField(6, func(m *Message) **CommitSummary { return &m.SenderCommit }, appendCommitSummary, readCommitSummary),
@@ -115,7 +114,7 @@ func (m *Message) getControlFields() controlFields {
 }
 
 // AppendMessage appends the encoding of message.
-func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []byte {
+func AppendMessage(buffer []byte, message *Message) []byte {
 	common := message.getCommonFields()
 	buffer = wire.AppendUint(buffer, message.Type)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, message.From), message.To)
@@ -137,9 +136,6 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 	default:
 		buffer = message.appendControlPayload(buffer)
 	}
-	if version < TaggedProtocolVersion {
-		return buffer
-	}
 	return message.Type.getTaggedFields().AppendFields(buffer, message)
 }
 
@@ -152,7 +148,7 @@ type MessageDecoder struct {
 }
 
 // DecodeMessage returns a message that is valid until the next call, and does not alias data.
-func (d *MessageDecoder) DecodeMessage(data []byte, version ProtocolVersion) (*Message, error) {
+func (d *MessageDecoder) DecodeMessage(data []byte) (*Message, error) {
 	reader, message := wire.NewReader(data), &d.message
 	*message = Message{
 		Type:    MessageType(reader.ReadBounded(uint64(messageTypeCount - 1))),
@@ -180,9 +176,7 @@ func (d *MessageDecoder) DecodeMessage(data []byte, version ProtocolVersion) (*M
 	default:
 		message.readControlPayload(&reader, &common)
 	}
-	if version >= TaggedProtocolVersion {
-		message.Type.getTaggedFields().ReadFields(&reader, message)
-	}
+	message.Type.getTaggedFields().ReadFields(&reader, message)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("peer message: %w", err)
 	}

@@ -60,7 +60,7 @@ var sampleMessages = []Message{
 
 // transcodeMessage returns message as a peer receives it.
 func transcodeMessage(t *testing.T, message *Message) *Message {
-	decoded, err := new(MessageDecoder).DecodeMessage(AppendMessage(nil, message, NewestProtocolVersion), NewestProtocolVersion)
+	decoded, err := new(MessageDecoder).DecodeMessage(AppendMessage(nil, message))
 	require.NoError(t, err, "decode %v", message)
 	return decoded
 }
@@ -78,8 +78,8 @@ func TestHeartbeatRoundAllocatesNothing(t *testing.T) {
 		for _, node := range network.nodes[:3] {
 			node.core.AdvanceTimers(network.readClock(node))
 			for i, messages := 0, node.core.TakeMessages(); i < len(messages); i++ {
-				buffer = AppendMessage(buffer[:0], &messages[i], NewestProtocolVersion)
-				if message, err := decoder.DecodeMessage(buffer, NewestProtocolVersion); err == nil {
+				buffer = AppendMessage(buffer[:0], &messages[i])
+				if message, err := decoder.DecodeMessage(buffer); err == nil {
 					network.deliverMessage(message)
 				}
 			}
@@ -90,12 +90,12 @@ func TestHeartbeatRoundAllocatesNothing(t *testing.T) {
 
 func TestMessageRoundTrip(t *testing.T) {
 	for _, expected := range sampleMessages {
-		encoded := AppendMessage(nil, &expected, NewestProtocolVersion)
+		encoded := AppendMessage(nil, &expected)
 		if difference := cmp.Diff(&expected, transcodeMessage(t, &expected), cmpopts.EquateEmpty()); difference != "" {
 			t.Errorf("%v (-expected +actual):\n%s", expected.Type, difference)
 		}
 		for size := range encoded {
-			if _, err := new(MessageDecoder).DecodeMessage(encoded[:size], NewestProtocolVersion); !errors.Is(err, wire.ErrMalformed) {
+			if _, err := new(MessageDecoder).DecodeMessage(encoded[:size]); !errors.Is(err, wire.ErrMalformed) {
 				t.Errorf("%v cut to %d bytes: expected ErrMalformed, actual %v", expected.Type, size, err)
 			}
 		}
@@ -113,7 +113,7 @@ func TestTaggedFieldsRoundTrip(t *testing.T) {
 }
 
 // Nodes of different releases share a shard during an upgrade, so these encodings never change.
-func TestMessagesOfProtocolVersion5KeepTheirEncoding(t *testing.T) {
+func TestMessagesKeepTheirEncoding(t *testing.T) {
 	for index, expected := range []string{
 		"000102030000000203000402808080808080808080010000000000000005038094ebdc030402000007040105060205030901046461746103090208020100016107010000000000000000000000",
 		"0102010304ffffffffffffffff7fffffffffffffffff7f0000010000000000000000000005030401f8ffffffffffffffff0100000908060000",
@@ -124,16 +124,16 @@ func TestMessagesOfProtocolVersion5KeepTheirEncoding(t *testing.T) {
 		"09010203000000000000050300000000000000000000000000000000000000040201050300000000000000",
 		"0c020303000000000000000000000000000000000005010506070503040000",
 	} {
-		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index], 5)))
+		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index])))
 	}
 }
 
 func FuzzDecodeMessage(f *testing.F) {
 	for _, message := range sampleMessages {
-		f.Add(AppendMessage(nil, &message, NewestProtocolVersion))
+		f.Add(AppendMessage(nil, &message))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		expected, err := new(MessageDecoder).DecodeMessage(data, NewestProtocolVersion)
+		expected, err := new(MessageDecoder).DecodeMessage(data)
 		if err != nil {
 			return
 		}

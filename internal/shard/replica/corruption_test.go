@@ -66,7 +66,7 @@ func (s *supervisedShard) receiveUnverifiedEntry(follower *testNode, damage func
 	require.NoError(follower.t, s.nodes[0].proposeValue())
 	s.runFor(200 * time.Millisecond)
 	for _, encoded := range follower.inbox {
-		message, err := new(raft.MessageDecoder).DecodeMessage(encoded, raft.NewestProtocolVersion)
+		message, err := new(raft.MessageDecoder).DecodeMessage(encoded)
 		require.NoError(follower.t, err)
 		damage(message)
 		for index := range message.Entries {

@@ -48,7 +48,7 @@ func (n *testNode) CompleteWrite(_ *kv.Result, err error) { require.NoError(n.t,
 
 func (n *testNode) Send(message *raft.Message) {
 	receiver := n.shard[message.To-1]
-	receiver.inbox = append(receiver.inbox, raft.AppendMessage(nil, message, raft.NewestProtocolVersion))
+	receiver.inbox = append(receiver.inbox, raft.AppendMessage(nil, message))
 }
 
 func (n *testNode) Run(work func() error, done func(error)) {
@@ -138,7 +138,7 @@ func runShard(shard []*testNode, duration time.Duration) {
 func (n *testNode) runIteration() {
 	n.iterationTime = n.time
 	for _, encoded := range n.inbox {
-		message, err := new(raft.MessageDecoder).DecodeMessage(encoded, raft.NewestProtocolVersion)
+		message, err := new(raft.MessageDecoder).DecodeMessage(encoded)
 		require.NoError(n.t, err)
 		n.ReceiveMessage(message)
 	}

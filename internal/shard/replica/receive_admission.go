@@ -22,6 +22,10 @@ const EventStateDropped raft.EventKind = "state-dropped"
 // maxReadingAge is the age up to which a reading of the memory limits can admit a transfer.
 const maxReadingAge = 100 * time.Millisecond
 
+// dropDelayDivisor gives, from the election timeout, the time for which a transfer must lack memory before the state is
+// dropped. The host's previous transfer may still be freeing the state that it has replaced.
+const dropDelayDivisor = 20
+
 // indexBuildDivisor gives, from the size of a state, the additional memory while its indexes are built.
 const indexBuildDivisor = 8
 
@@ -43,7 +47,9 @@ func (r *Replica) admitReceive(task *receiveTask) bool {
 		}
 	}
 	decision := task.ticket.Submit(r.options.Host, request)
-	if task.isAdmitted = decision == schedule.Admitted; decision == schedule.TooLarge && isCurrent && !task.isBusy {
+	if task.isAdmitted = decision == schedule.Admitted; decision != schedule.TooLarge {
+		task.dropTime = r.now.Add(r.options.Timing.ElectionTimeout / dropDelayDivisor)
+	} else if isCurrent && !task.isBusy && r.now >= task.dropTime {
 		r.makeRoom(task)
 	}
 	return task.isAdmitted

@@ -29,6 +29,8 @@ type receiveTask struct {
 	// memorySize is the expected peak of state, of which allocatedSize is reached. No chunk is stored until isAdmitted.
 	memorySize, allocatedSize int64
 	isAdmitted                bool
+	// dropTime is the earliest time at which the state may be dropped for this transfer.
+	dropTime clock.Instant
 	// metadata and responder are those of the last queued chunk.
 	metadata  raft.SnapshotMetadata
 	responder snapshotResponder
@@ -158,6 +160,7 @@ func (r *Replica) beginReceive(message *raft.Message) {
 	r.endReceive()
 	r.endSnapshot()
 	task := &receiveTask{state: r.newState(), queue: map[uint64]snapshotChunk{}, jobChunkCount: chunksPerJob}
+	task.dropTime = r.now.Add(r.options.Timing.ElectionTimeout / dropDelayDivisor)
 	task.cleanUp = func() {
 		task.file.abortFile()
 		task.state.Close()
