@@ -46,7 +46,7 @@ func (i *faultGenerator) occupyHost(target *node, duration time.Duration) bool {
 // leaveMemoryForOneCopy makes target miss writes that the leader then compacts, and leaves it too little memory for a second
 // copy. If it drops its state, it or the leader may fail before the transfer ends.
 func (i *faultGenerator) leaveMemoryForOneCopy(target *node, duration time.Duration) bool {
-	const writeCount, valueSize = 40, 64
+	const writeCount, valueSize = 40, 1 << 10
 	leader, span := i.findLeader(), i.scaleTimeout(0.2)
 	// Only with the smallest chunks is a simulated snapshot large enough to be scheduled.
 	if i.settings.SnapshotChunkSize > 1 || leader == nil || leader == target || !target.isLoaded() {
@@ -55,7 +55,7 @@ func (i *faultGenerator) leaveMemoryForOneCopy(target *node, duration time.Durat
 	// For an election timeout, the leader keeps the log for a silent follower.
 	i.partitionSide([]*node{target}, i.scaleTimeout(1)+span)
 	i.runFor(i.scaleTimeout(1))
-	writer := i.startContinuousWrites(catchUpCase{keyCount: 4, valueSize: valueSize, writeRate: writeCount * valueSize / span.Seconds()})
+	writer := i.startContinuousWrites(catchUpCase{keyCount: 1, valueSize: valueSize, writeRate: writeCount * valueSize / span.Seconds()})
 	i.runFor(span * 3 / 4)
 	leader.requestSnapshot()
 	i.runFor(span / 4)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // defaultOptions match the default settings of a cluster.
@@ -20,12 +21,7 @@ type rareFault struct {
 
 // rareFaults is indexed by the planted defect that the fault must expose.
 var rareFaults = map[string]rareFault{
-	"dropped-state-used": {1, func(i *faultGenerator) {
-		for range 3 {
-			i.leaveMemoryForOneCopy(i.listOtherNodes(i.findLeader())[0], i.scaleTimeout(2))
-			i.checkConvergence()
-		}
-	}},
+	"dropped-state-used":   {1, (*faultGenerator).dropStateBesideLongerLogs},
 	"named-log-released":   {1, (*faultGenerator).crashAfterServiceRestart},
 	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
 	"permit-reading-stale": {1, (*faultGenerator).pauseLeaderAfterClockReadings},
@@ -38,6 +34,18 @@ var rareFaults = map[string]rareFault{
 			i.restartFollowersOfCutLeader()
 		}
 	}},
+}
+
+// dropStateBesideLongerLogs lets only the leader compact its log, so that its successor sends entries to a node that has dropped its state.
+func (i *faultGenerator) dropStateBesideLongerLogs() {
+	i.settings.SnapshotChunkSize, i.settings.RetainedLogSize = 1, 1
+	i.settings.SegmentSize, i.settings.SnapshotLogSize, i.settings.MinStoredLogSize = 2*vfs.BlockSize, 1<<30, 0
+	for _, n := range i.nodes {
+		n.endProcess(exitKill, 0)
+	}
+	i.checkConvergence()
+	i.leaveMemoryForOneCopy(i.listOtherNodes(i.findLeader())[0], i.scaleTimeout(2))
+	i.checkConvergence()
 }
 
 // crashAfterServiceRestart offers each node a new shared log, and ends it before its own log has the entries of the previous one.
