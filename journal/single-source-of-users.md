@@ -28,6 +28,7 @@ Comparing revisions alone was a wrong first guess. Supervisors pass on only the 
 - It has the form of a machine's, with the impossible name `@operator`, so nodes of 0.5.0 complete the handshake and use the secret beside it. Commands present it whenever they can, and need no retry or detection.
 - A secret that a process can check takes precedence, so roles and the audit log are unchanged in normal operation.
 - It is signed in memory from `authority.pem`. A file that `certs` always writes was rejected, because a removed admin would keep it. `certs operator` writes one for 24 hours.
+- Requiring that certificate stopped `init` in every set-up with its own authority. A machine's certificate could already replace the users, so it now stands in too.
 
 ## What it costs
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -181,16 +182,37 @@ func newCertsStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show which certificates and users the running nodes use",
 		Long: `Show which certificates and users the running nodes use. The exit status is 1 if a node does not
-respond, has an invalid file, or uses other certificates than those on this host.`,
+respond, has an invalid file, or uses other certificates than those on this host. It is also 1 if this
+host has a users.toml that differs from the cluster's users, because adopt and restore would store it.`,
 		Args: cobra.NoArgs,
 	}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		nodeCounts, err := querySecurityRows(command.Context(), adminclient.NewClient(discoverMachines(command.Context(), cluster)), directory)
+		client, _ := adminclient.NewClient(cluster).DiscoverClient(command.Context()) // The next call reports the silent nodes.
+		nodeCounts, err := querySecurityRows(command.Context(), client, directory)
 		if len(nodeCounts) == 0 {
 			return err
 		}
-		return errors.Join(err, printSecurityTable(command.OutOrStdout(), nodeCounts))
+		return errors.Join(err, printSecurityTable(command.OutOrStdout(), nodeCounts), checkUsersFile(directory, client.GetDocument().ParseUsers(), nodeCounts))
 	})
+}
+
+// checkUsersFile returns an error if directory has a users file that the nodes of nodeCounts do not enforce. stored may be nil.
+func checkUsersFile(directory security.Directory, stored *security.Users, nodeCounts map[securityRow]int) error {
+	users, err := directory.ReadUsers()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if users.HasEqualAccess(stored) { // A restore stores them with another revision.
+		users = stored
+	}
+	for row := range nodeCounts {
+		if row.status.Users != "" && row.status.Users != users.ComputeDigest() {
+			return fmt.Errorf("machine %s has other users than %s; a user command on this host updates that file", row.machine, directory.GetUsersFile())
+		}
+	}
+	return nil
 }
 
 // discoverMachines adds the members that running nodes know. Certificates are also issued while no node runs.

@@ -25,7 +25,7 @@ Before init or adopt, only that file changes, and those commands store it in the
 While the machines are stopped, even before init, all commands but add and list need --offline.
 remove, revoke-previous, set-role and set-rules exit with 1 if a machine has not confirmed the stored change.`,
 	}
-	command.PersistentFlags().Bool("offline", false, "use authority.pem or operator.pem instead of a secret, and users.toml if no node responds")
+	command.PersistentFlags().Bool("offline", false, "use authority.pem, operator.pem or a machine-NAME.pem instead of a secret, and users.toml if no node responds")
 	type directory = security.Directory
 	withName := func(newEdit func(string) security.UserEdit) userEdit {
 		return func(_ directory, name string, _ security.Role) security.UserEdit { return newEdit(name) }

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/transport"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -42,14 +43,14 @@ func areUsersCurrent(own usersStatement, statements map[raft.NodeID]usersStateme
 			continue
 		}
 		// Supervisors omit the revisions that concern no node, so a later one proves nothing by itself.
-		if own.revision.IsBefore(stated.revision) && stated.usersHash != own.usersHash {
+		if own.revision.IsBefore(stated.revision) && stated.usersHash != own.usersHash && !defect.LaterUsersIgnored {
 			return false
 		}
 		if member := layout.FindNode(id); member != nil && !member.IsLearner && stated.isIntact {
 			agreeingCount++
 		}
 	}
-	return own.revision != (configuration.Revision{}) && agreeingCount >= raft.ComputeQuorum(layout.CountVoters())
+	return own.revision != (configuration.Revision{}) && (agreeingCount >= raft.ComputeQuorum(layout.CountVoters()) || defect.UsersConfirmedAlone)
 }
 
 // usersConfirmer exchanges statements within a secured shard. Its methods run on the event loop.

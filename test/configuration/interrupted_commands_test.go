@@ -77,7 +77,8 @@ func TestWithdrawalsInAnOutageFailWithAClusterFileFromBeforeInit(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expectedUsers, actualUsers)
 	c.startMachines("m1")
-	c.waitForReply("PONG", seeds[2], "former", "PING")
+	require.Regexp(t, `former +read-write +1 `, c.requireSuccess("user", "list"))
+	require.Contains(t, c.waitForFirstReply(seeds[2], "former"), unconfirmedUsersReply)
 }
 
 func TestUserCommandsEditTheFileBeforeInit(t *testing.T) {

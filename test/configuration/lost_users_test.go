@@ -62,13 +62,16 @@ func TestMachinesThatHaveAllLostTheConfigurationAdmitNoUser(t *testing.T) {
 	}
 }
 
-func TestOnlyTheAuthorityOrAValidOperatorCertificateInitializesACluster(t *testing.T) {
+func TestOnlyAValidCertificateInitializesACluster(t *testing.T) {
 	c := startMachines(t, "--tls")
 	files := security.Directory(c.getPath("operator/security"))
 	file, err := topology.LoadCluster(c.getPath("operator/cluster.toml"))
 	require.NoError(t, err)
 	require.NoError(t, files.IssueOperatorCertificate(file.ID, -time.Hour))
 	require.NoError(t, os.Rename(files.GetSignerFile(), c.getPath("authority.pem")))
+	for _, name := range firstMachines {
+		require.NoError(t, os.Remove(files.GetMachineFile(name)))
+	}
 	require.Contains(t, c.requireFailure("init", "--timeout=2s"), "leasekv certs operator")
 	require.Contains(t, c.waitForFirstReply(file.Nodes[0].GetClientAddress(), "admin"), unconfirmedUsersReply)
 
@@ -87,6 +90,18 @@ func TestOnlyTheAuthorityOrAValidOperatorCertificateInitializesACluster(t *testi
 	require.NoError(t, os.Remove(files.GetOperatorFile()))
 	c.requireSuccess("user", "add", "payments", "read-write")
 	c.requireRestartableGroup(firstMachines...)
+}
+
+func TestMachineCertificateInitializesAClusterAndReplacesALostSecret(t *testing.T) {
+	c := startMachines(t, "--tls")
+	require.NoError(t, os.Remove(c.getPath("operator/security/authority.pem")))
+	c.requireSuccess("init")
+	address := c.getGatewayAddress("m1")
+	c.waitForReply("PONG", address, "admin", "PING")
+	require.NoError(t, os.WriteFile(c.getPath("operator/security/admin.secret"), []byte("guess"), 0o600))
+	require.Contains(t, c.requireFailure("user", "rotate", "admin"), "access denied")
+	c.requireSuccess("user", "rotate", "admin", "--offline")
+	require.Equal(t, "PONG", c.sendCommand(address, "admin", "PING"))
 }
 
 func TestAdoptStoresTheUsersAfterTLSIsTurnedOn(t *testing.T) {

@@ -160,15 +160,18 @@ func TestCorrectedZoneCancelsAMoveThatWaitsForItsLearner(t *testing.T) {
 func TestGroupKeepsTheFieldsThatAnEarlierReleaseDrops(t *testing.T) {
 	c := startCluster(t)
 	expected := []kv.FeedID{{History: 1, Number: 7}}
-	for _, feedEnds := range [][]kv.FeedID{expected, nil} {
-		require.NoError(t, c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
-			document.FeedEnds, document.LastPlanID = feedEnds, uint64(10-len(feedEnds))
+	updateDocument := func(feedEnds []kv.FeedID, lastPlanID uint64) error {
+		return c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
+			document.FeedEnds, document.LastPlanID, document.AreSettingsAdopted = feedEnds, lastPlanID, false
 			return nil
-		}))
+		})
 	}
+	require.NoError(t, updateDocument(expected, 9))
+	require.ErrorContains(t, updateDocument(nil, 10), "the change is from release 0.4.0")
 	actual := c.openStore().GetClient().GetDocument()
-	require.EqualValues(t, 10, actual.LastPlanID)
+	require.EqualValues(t, 9, actual.LastPlanID)
 	require.Equal(t, expected, actual.FeedEnds)
+	require.True(t, actual.AreSettingsAdopted)
 }
 
 // startShrunkCluster returns a cluster whose shrink has emptied m1.

@@ -38,7 +38,7 @@ var errNotAuthenticated = errors.New("the user or the secret is missing or wrong
 
 // ErrUnconfirmedUsers is the refusal of every secret by a process whose users are unconfirmed. Its response has UnconfirmedHeader.
 var ErrUnconfirmedUsers = errors.New("this machine admits no user until the majority of a shard confirms its configuration document: " +
-	"for init, adopt, restore or recover, use a host that has authority.pem, or operator.pem from leasekv certs operator")
+	"for init, adopt, restore or recover, use a host that has authority.pem, a machine-NAME.pem, or operator.pem from leasekv certs operator")
 
 // UnconfirmedHeader distinguishes ErrUnconfirmedUsers from the other responses with status 503.
 const UnconfirmedHeader = "Leasekv-Users-Unconfirmed"
@@ -141,10 +141,13 @@ func (g *Guard) hasCertificate(request *http.Request, name string) bool {
 	return request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, name) == nil
 }
 
-// isFromOperator reports whether the operator's certificate authenticates request. A secret that can be checked takes precedence.
+// isFromOperator reports whether a certificate gives request the role admin. A secret that can be checked takes precedence.
+// A machine's certificate stands in for one that cannot, because its holder can replace the users anyway.
 func (g *Guard) isFromOperator(request *http.Request) bool {
-	_, _, hasSecret := request.BasicAuth()
-	return (!hasSecret || g.store.GetState().Status.AreUsersUnconfirmed) && g.hasCertificate(request, security.OperatorName)
+	if _, _, hasSecret := request.BasicAuth(); hasSecret {
+		return g.store.GetState().Status.AreUsersUnconfirmed && g.hasCertificate(request, "")
+	}
+	return g.hasCertificate(request, security.OperatorName)
 }
 
 // authenticateRequest accepts the operator's certificate, a user's secret, or a machine's certificate, which may only read.

@@ -4,8 +4,15 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io/fs"
 	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
 // OperatorName is the machine name in a certificate that has the role admin on the admin and monitor ports. No machine or user can have it.
@@ -35,9 +42,11 @@ func (d Directory) IssueOperatorCertificate(clusterID string, validity time.Dura
 	})
 }
 
-// LoadOperatorCertificate signs a certificate with the authority's key if d has that, and otherwise reads GetOperatorFile.
+// LoadOperatorCertificate signs a certificate with the authority's key if d has that.
+// Otherwise it returns that of GetOperatorFile, or else of any machine.
 func (d Directory) LoadOperatorCertificate(clusterID string) (tls.Certificate, error) {
-	if signer, err := d.readSigner(clusterID); err == nil {
+	authorities, _ := credentials.ReadAuthorities(d.GetAuthorityFile()) // The caller reports an invalid file.
+	if signer, err := d.readSigner(clusterID); err == nil && slices.ContainsFunc(authorities, signer.Leaf.Equal) {
 		// The key stays in this process, so a short lifetime would only fail on hosts whose clocks differ.
 		template := newOperatorTemplate(clusterID, 0)
 		template.NotBefore, template.NotAfter = signer.Leaf.NotBefore, signer.Leaf.NotAfter
@@ -47,12 +56,15 @@ func (d Directory) LoadOperatorCertificate(clusterID string) (tls.Certificate, e
 		}
 		return tls.X509KeyPair(data, data)
 	}
-	pair, err := readKeyPair(d.GetOperatorFile())
-	if err != nil {
-		return pair, fmt.Errorf("this host has no usable %s, and no %w", d.GetSignerFile(), err)
+	if pair, err := readKeyPair(d.GetOperatorFile()); err == nil && time.Now().Before(pair.Leaf.NotAfter) && CheckIdentity(pair.Leaf, clusterID, OperatorName) == nil {
+		return pair, nil
 	}
-	if time.Now().After(pair.Leaf.NotAfter) {
-		return pair, fmt.Errorf("%s expired at %v: replace it with leasekv certs operator", d.GetOperatorFile(), pair.Leaf.NotAfter)
+	fileNames, _ := fs.Glob(os.DirFS(string(d)), filepath.Base(d.GetMachineFile("*"))) // The pattern is valid.
+	for _, fileName := range fileNames {
+		name := strings.TrimSuffix(strings.TrimPrefix(fileName, "machine-"), ".pem")
+		if certificates, err := d.ReadCertificates(clusterID, Machine{Name: name}); err == nil {
+			return certificates.AdminPort.Certificates[0], nil
+		}
 	}
-	return pair, CheckIdentity(pair.Leaf, clusterID, OperatorName)
+	return tls.Certificate{}, fmt.Errorf("%s has no valid authority.pem, operator.pem or machine-NAME.pem", d)
 }

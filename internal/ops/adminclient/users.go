@@ -226,13 +226,14 @@ func (c *Client) checkGatewayUsers(ctx context.Context, machineName string, conf
 	return confirmation.checkResponse(machineName, actual, err)
 }
 
-// hasOutdatedRemovedNode reports whether a removed node of the named machine still responds, and has other users.
+// hasOutdatedRemovedNode reports whether a removed node of the named machine may still admit other users. A timeout proves no stop.
 func (c *Client) hasOutdatedRemovedNode(ctx context.Context, machineName string, confirmation *usersConfirmation) bool {
 	return ForEachNode(c.listRemovedNodes(machineName), func(node topology.Node) error {
-		if status, err := c.GetSecurityStatus(ctx, node); err == nil {
-			return confirmation.checkResponse(machineName, status.Users, nil)
+		status, err := c.GetSecurityStatus(ctx, node)
+		if err == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrAccessDenied) {
+			return confirmation.checkResponse(machineName, status.Users, err)
 		}
-		return nil
+		return nil // It has stopped, and another process may have its port.
 	}) != nil
 }
 
@@ -241,7 +242,7 @@ func (c *Client) hasRunningRemovedNode(ctx context.Context, machineName string) 
 	var isRunning atomic.Bool
 	_ = ForEachNode(c.listRemovedNodes(machineName), func(node topology.Node) error { // A stopped node causes an error.
 		_, err := c.GetSecurityStatus(ctx, node)
-		isRunning.CompareAndSwap(false, err == nil)
+		isRunning.CompareAndSwap(false, err == nil || errors.Is(err, ErrAccessDenied))
 		return err
 	})
 	return isRunning.Load()

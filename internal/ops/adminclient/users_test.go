@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
@@ -42,4 +43,13 @@ func TestRetiredMachineAuthenticatesOnlyWhileItsGatewayListens(t *testing.T) {
 	requireMachines(expired, names[:1], names[1:]) // A timeout does not prove that the gateway has stopped.
 	require.NoError(t, listener.Close())
 	requireMachines(t.Context(), names[:1], nil)
+}
+
+func TestRemovedNodeDoesNotCountAsStoppedAfterATimeout(t *testing.T) {
+	node := startCountingServer(t).node
+	client := NewClient(&topology.Cluster{ID: "test"})
+	client.document = &configuration.Document{RemovedNodes: []topology.Node{node}}
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.True(t, client.hasOutdatedRemovedNode(ctx, node.Machine, &usersConfirmation{}))
 }

@@ -19,6 +19,10 @@ var (
 	RecoveryReusesIDs bool
 	// DocumentRevisionUnchecked stores a document whatever revision it was derived from.
 	DocumentRevisionUnchecked bool
+	// UsersConfirmedAlone lets a node admit its users without a majority. Only tests with processes detect it and the next one.
+	UsersConfirmedAlone bool
+	// LaterUsersIgnored counts a peer with later users as agreeing.
+	LaterUsersIgnored bool
 )
 
 // ConfigurationSwitches is Switches for the defects that the simulation of plans detects.

@@ -12,4 +12,6 @@ const (
 	RecoveryKeepsPlans        = false
 	RecoveryReusesIDs         = false
 	DocumentRevisionUnchecked = false
+	UsersConfirmedAlone       = false
+	LaterUsersIgnored         = false
 )

@@ -343,6 +343,7 @@ var Switches = map[string]*bool{
 
 // processSwitches are those that only tests with processes can detect.
 var processSwitches = map[string]*bool{
+	"users-confirmed-alone": &UsersConfirmedAlone, "later-users-ignored": &LaterUsersIgnored,
 	"gateway-never-detours": &GatewayNeverDetours, "timeout-keeps-write": &TimeoutKeepsWrite, "paced-write-is-overtaken": &PacedWriteIsOvertaken,
 }
 
