@@ -29,8 +29,8 @@ type changeList struct {
 	lastID []byte
 }
 
-// decodeRaiseList returns a value that aliases payload, which may be empty.
-func decodeRaiseList(payload []byte) changeList {
+// decodeChangeList returns a value that aliases payload, which may be empty.
+func decodeChangeList(payload []byte) changeList {
 	if len(payload) == 0 {
 		return changeList{}
 	}
@@ -62,7 +62,7 @@ func (k paymentKind) isCursor() bool { return k != kindAuthorization }
 
 // linkRaise adds raise to the unpinned list of hold, whose deadline it has postponed by delay. The caller stores both.
 func (s *State) linkRaise(raise, hold *storedPayment, delay, retention time.Duration) {
-	list := decodeRaiseList(hold.payload)
+	list := decodeChangeList(hold.payload)
 	if len(list.lastID) > 0 {
 		raise.charges = append(raise.charges, charge{key: bytes.Clone(list.lastID)})
 		if list.margin -= delay; list.margin < 0 {
@@ -108,7 +108,7 @@ func (s *State) continueListPass(cursor *storedPayment, command *Command) {
 	if hold.isOpenHold && s.isListPinned(hold) {
 		expiry = noExpiry
 	} else if hold.isOpenHold {
-		expiry = decodeRaiseList(hold.payload).computeIDExpiry(expiry, command.Retention)
+		expiry = decodeChangeList(hold.payload).computeIDExpiry(expiry, command.Retention)
 	}
 	cursor.isOpenHold, cursor.expiry = false, expiry
 	if s.changePayment(EffectEndHold, cursor); found || s.isPinningEnabled() {

@@ -36,7 +36,7 @@ func (s *State) appendRaiseEffects(buffer, owner, holdID []byte) []byte {
 	if !s.loadPayment(newRequestName(owner, holdID), &hold) || !hold.isOpenHold || hold.kind.isCursor() || s.isListPinned(&hold) {
 		return buffer
 	}
-	for id := bytes.Clone(decodeRaiseList(hold.payload).lastID); len(id) > 0; id = bytes.Clone(raise.charges[0].key) {
+	for id := bytes.Clone(decodeChangeList(hold.payload).lastID); len(id) > 0; id = bytes.Clone(raise.charges[0].key) {
 		if !s.loadPayment(newRequestName(owner, id), &raise) || raise.kind != kindRaise || !bytes.Equal(raise.payload, holdID) {
 			break
 		}

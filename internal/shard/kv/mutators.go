@@ -85,7 +85,7 @@ func (s *State) putPayment(stored *storedPayment, retention time.Duration) {
 	if stored.isOpenHold {
 		deadline := stored.expiry
 		if kind, stored.isOpenHold, stored.expiry = EffectEndHold, false, noExpiry; len(stored.payload) > 0 {
-			stored.expiry = decodeRaiseList(stored.payload).computeIDExpiry(deadline, retention)
+			stored.expiry = decodeChangeList(stored.payload).computeIDExpiry(deadline, retention)
 		}
 	}
 	stored.expiry = max(stored.expiry, s.computeRequestExpiry(retention))

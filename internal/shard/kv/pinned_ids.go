@@ -41,7 +41,7 @@ func (g Generation) getRequiredVersion() raft.FeatureVersion {
 
 // isListPinned is false for an empty list, and for one that only feature version 5 has changed.
 func (s *State) isListPinned(hold *storedPayment) bool {
-	lastID := decodeRaiseList(hold.payload).lastID
+	lastID := decodeChangeList(hold.payload).lastID
 	if len(lastID) == 0 {
 		return false
 	}
@@ -58,7 +58,7 @@ func (s *State) shouldPin(hold *storedPayment) bool {
 
 // pinChange adds s.current to the list of hold, which stays open. The caller stores both.
 func (s *State) pinChange(hold *storedPayment) {
-	change, list := &s.current, decodeRaiseList(hold.payload)
+	change, list := &s.current, decodeChangeList(hold.payload)
 	hasUnpinnedRaises := len(list.lastID) > 0 && !s.isListPinned(hold)
 	if hasUnpinnedRaises {
 		s.updateListExpiry(hold, list.lastID, noExpiry)
@@ -85,7 +85,7 @@ func (s *State) storeSettledPayment(target *storedPayment, previousStatus Status
 		}
 		return
 	}
-	list := decodeRaiseList(target.payload)
+	list := decodeChangeList(target.payload)
 	switch {
 	case target.Status == StatusHeld:
 		if !defect.SettlementOutlivedByHold {
