@@ -10,7 +10,8 @@
 | Read the feeds after the copies | Rejected. The default feed covers 13 minutes at peak, and seconds under a bulk load |
 | **Read the feeds during the copies, then replay each copy up to the highest** | Chosen |
 | Store the records beside the copies, and replay them in the restore | Rejected. It saves the backup's memory, but the manifest's counts would be wrong, and `verify` would not cover the result |
-| For an export, load only the keys that the records touch | Not built. A hold's row needs the final state of all its keys, so it takes two passes over each file |
+| Load each copy for the replay | Kept for a backup, whose request IDs and counts need the state. It loads only as many shards at a time as fit in half of the available memory |
+| **For an export, load only the keys that the records touch** | Chosen second. I had expected two passes over each file, because a hold's row needs the final state of its keys. But keys precede holds in a snapshot, so one pass can divert both |
 
 The feeds are read through the admin ports, so a backup needs no further address or role. The cut needs no round of its own: each copy already has the acknowledged writes of its slots, so the highest timestamp of the copies covers them all.
 
@@ -18,6 +19,7 @@ The feeds are read through the admin ports, so a backup needs no further address
 
 `export --resume` was removed. It kept the rows of shards from an earlier run, which no cut contains.
 
+`TestEveryLiveExportIsACut` took 100 exports under that load while slots moved. On 0.5.0 none was a cut, and now all are (57 moves).
 Three planted defects are each caught by `TestEveryDefectIsDetectedInCuts`: no replay, a replay beyond the cut, and no records from a slot's later owner.
 
 ## The archive

@@ -37,7 +37,7 @@ type partWriter struct {
 	mutex       sync.Mutex
 }
 
-func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleBuffers chan *chunkBuffers) (err error) {
+func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleBuffers chan *chunkBuffers) error {
 	if len(part.slots) == 0 {
 		return nil
 	}
@@ -46,13 +46,15 @@ func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleB
 		return w.writeSnapshot(ctx, part.visitChunks)
 	}
 	overlay, err := part.newOverlay()
-	defer overlay.Close()
-	if w.overlay = overlay; err == nil {
-		err = w.writeSnapshot(ctx, part.visitChunks)
-	}
-	if w.overlay = nil; err != nil {
+	if err != nil {
 		return err
 	}
+	defer overlay.Close()
+	w.overlay = overlay
+	if err := w.writeSnapshot(ctx, part.visitChunks); err != nil {
+		return err
+	}
+	w.overlay = nil
 	return w.writeSnapshot(ctx, overlay.VisitChunks)
 }
 

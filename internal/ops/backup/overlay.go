@@ -24,9 +24,8 @@ type Overlay struct {
 
 // NewOverlay returns an Overlay for the records of ConsumeCopy.
 func (c *Cut) NewOverlay(shard int) (*Overlay, error) {
-	o := &Overlay{cut: c, shard: shard, changedKeys: map[uint64]struct{}{}, seed: maphash.MakeSeed(), state: kv.NewState()}
-	o.state.AdvanceTime(c.downloads[shard].summary.LogTime)
-	return o, c.visitRecords(shard, func(record *kv.FeedRecord, _ slotOwner, _ bool) error {
+	o := &Overlay{cut: c, shard: shard, changedKeys: map[uint64]struct{}{}, seed: maphash.MakeSeed()}
+	err := c.visitRecords(shard, func(record *kv.FeedRecord, _ slotOwner, _ bool) error {
 		for _, change := range record.Changes {
 			for index := range change.Effects {
 				o.changedKeys[maphash.Bytes(o.seed, change.Effects[index].Key)] = struct{}{}
@@ -34,6 +33,12 @@ func (c *Cut) NewOverlay(shard int) (*Overlay, error) {
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	o.state = kv.NewState()
+	o.state.AdvanceTime(c.downloads[shard].summary.LogTime)
+	return o, nil
 }
 
 // IsChanged reports whether key, or a hold that it owns, may differ between the copy and the cut. o may be nil. It is safe for concurrent use.
@@ -64,9 +69,7 @@ func (o *Overlay) VisitChunks(ctx context.Context, visit func(chunk []byte) erro
 	return cmp.Or(VisitStateChunks(ctx, o.state, visit), o.state.CheckIntegrity())
 }
 
-// Close frees the memory of o, which may be nil.
+// Close frees the memory of o.
 func (o *Overlay) Close() {
-	if o != nil {
-		o.state.Close()
-	}
+	o.state.Close()
 }

@@ -232,7 +232,8 @@ func (m *Mover) proposeToTarget(steps ...kv.MoveStep) (delay time.Duration, err 
 }
 
 func proposeSteps(shard Shard, steps ...kv.MoveStep) (delay time.Duration, err error) {
-	step, isApplied := steps[0], false
+	step := steps[0]
+	var isApplied bool
 	if len(steps) == 1 {
 		isApplied, err = shard.ProposeStep(step)
 	} else {
