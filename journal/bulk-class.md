@@ -49,5 +49,6 @@ The node now checks the deadline again at the proposal, so a payment that was he
 ## What remains
 
 - No run with paced work met the read target. A small `SET` costs about 40 us of CPU time over all processes, and the least rate is already half of what was reached.
+- **The stalls of 2 to 3 s beside large writes are not traced.** They appeared in both runs that lasted over 10 s, and not with 8 shards. The next measurement is the debits' p99 for each second beside `/proc/diskstats`, to separate the one disk of 320 nodes from a fault of the write path.
 - An entry above 48 KiB closes the grants of all five members. Splitting such writes into delegable entries would keep payments on their path.
 - Scans that go directly to nodes have only the [quota](bulk-work.md) of each iteration.
