@@ -105,7 +105,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.StringVar(&options.AnnouncedHost, "announce-host", "", "`HOST` in the slot map that cluster clients get (default: the machine's, or the address that they reached)")
 	flags.BoolVar(&options.ReplacesRunning, "replace", false, "take over from the gateway that listens on the same address, if there is one")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 0, "how long to hold a request for a leader (default: 20s, or two election timeouts of --config if that is more)")
-	flags.IntVar(&options.ThreadCount, "threads", 0, "`COUNT` of event loops (default: half of the machine's CPUs, at most 16; with --seeds a quarter, at most 4)")
+	flags.IntVar(&options.ThreadCount, "threads", 0, "`COUNT` of event loops (default: three for five of the machine's CPUs, at most 16; with --seeds a quarter, at most 4)")
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "`COUNT` of client connections, if RLIMIT_NOFILE permits")
 	flags.UintVar(&supervisorFD, "supervisor-fd", 0, "socket on which a supervisor requests reports")
 	flags.Lookup("supervisor-fd").Hidden = true
@@ -184,7 +184,7 @@ func (f *gatewayFlags) configureFromMachine(options *gateway.Options) error {
 	return err
 }
 
-// selectCPUs gives the gateway half of its machine's part of the host. It pins loops only if the machine shares its CPUs
+// selectCPUs gives the gateway three loops for five CPUs of its machine's part of the host. It pins loops only if the machine shares its CPUs
 // with other machines and many nodes.
 func selectCPUs(options *gateway.Options, cluster *topology.Cluster, machine topology.Machine) error {
 	var names []string
@@ -198,7 +198,7 @@ func selectCPUs(options *gateway.Options, cluster *topology.Cluster, machine top
 	if err != nil {
 		return err
 	}
-	options.ThreadCount = cmp.Or(options.ThreadCount, min((cpus.Count()-1)/(2*len(names))+1, maxDefaultGatewayThreads))
+	options.ThreadCount = cmp.Or(options.ThreadCount, min((3*cpus.Count()-1)/(5*len(names))+1, maxDefaultGatewayThreads))
 	if len(names) > 1 && affinity.NeedsPlacement(cpus, nodeCount) {
 		options.CPUShare = affinity.Share{CPUs: cpus, GatewayIndex: slices.Index(names, machine.Name), GatewayCount: len(names)}
 	}

@@ -4,7 +4,7 @@ import "github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 
 // A leader leaves CPUs to the gateways only up to these rates per second, of the reads that it answers itself and of the
 // host's load. Above them, the leaders need the CPUs. It returns to leaving them at half of those rates.
-const maxYieldingReadRate, maxYieldingHostLoad = 400, 400_000
+const maxYieldingReadRate, maxYieldingHostLoad = 400, 80_000
 
 // newGatewayFollower returns a function that takes those rates, and gives a leader the CPUs that its gateway has selected.
 func (p *placer) newGatewayFollower() func(readRate, hostLoad float64) {

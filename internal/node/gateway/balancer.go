@@ -17,8 +17,8 @@ const (
 	// A worker's load is 1 at fullRequestRate requests a second, if its iterations delay input by fullDelay, or if
 	// fullQueuedFraction of them leave reads waiting for admission.
 	fullRequestRate    = 400_000
-	fullDelay          = 700 * time.Microsecond
-	fullQueuedFraction = 0.25
+	fullDelay          = time.Millisecond
+	fullQueuedFraction = 0.5
 	// A sample of at most maxLoadSample replaces one part in loadSmoothing of the load, so that a stall moves nothing.
 	maxLoadSample, loadSmoothing = 2, 4
 	// idleLoad exceeds the load of a worker without requests.
@@ -30,8 +30,20 @@ const (
 	maxTargetFraction = 0.75
 )
 
-// A move that times out has stopped its client in vain, so moveBackOff follows it.
-const moveBackOff = time.Second
+const (
+	// A move waits for the replies to the requests that its connection has queued, which are thousands at a saturated worker.
+	moveTimeout, saturatedMoveTimeout = routing.MonitorInterval, 10 * routing.MonitorInterval
+	// Each move stops its client, so moveBackOff follows one that times out, or whose target has little to spare.
+	moveBackOff  = time.Second
+	maxMoveCount = 4
+)
+
+// pendingMove takes a connection to target.
+type pendingMove struct {
+	*server.Move
+	target   *worker
+	deadline time.Duration
+}
 
 // workerLoad describes a worker to the others.
 type workerLoad struct {
@@ -48,11 +60,9 @@ type balancer struct {
 	// iterationCount iterations since the last sample have taken busyDuration, and queuedCount of them have left reads waiting.
 	iterationCount, queuedCount int
 	busyDuration                time.Duration
-	// move, unless nil, takes a connection to moveTarget. It is cancelled after one routing.MonitorInterval.
-	move         *server.Move
-	moveTarget   *worker
-	nextMoveTime time.Duration
-	isDraining   bool
+	moves                       []pendingMove
+	nextMoveTime                time.Duration
+	isDraining                  bool
 }
 
 func (b *balancer) recordIteration(lag time.Duration, hasWaitingReads bool) {
@@ -88,10 +98,11 @@ func selectMoveTarget(workers []workerLoad, index, packedConnectionLimit int, co
 
 // selectLinkTarget returns the index of the worker that should get one link of the worker at index, or -1. A busy link costs
 // two system calls in every iteration, and so counts for hundreds of clients without pipelining.
-func selectLinkTarget(workers []workerLoad, index int) int {
+func selectLinkTarget(workers []workerLoad, index, packedConnectionLimit int) int {
 	own := workers[index]
 	return slices.IndexFunc(workers, func(other workerLoad) bool {
-		return own.load > maxPackedLoad && other.load > idleLoad && other.load < own.load && other.linkCount+2 <= own.linkCount
+		return own.connectionCount+other.connectionCount > packedConnectionLimit && other.busyFraction >= minBusyFraction &&
+			other.load < own.load && other.linkCount+2 <= own.linkCount
 	})
 }
 
@@ -101,11 +112,8 @@ func (g *gateway) getPackedConnectionLimit() int {
 
 // beginMove runs on the loop of w in every routing.MonitorInterval.
 func (g *gateway) beginMove(w *worker) {
-	if w.move != nil {
-		w.cancelMove()
-		w.nextMoveTime = w.backend.coarseTime + moveBackOff
-	}
-	if w.backend.coarseTime < w.nextMoveTime || w.isDraining || w.assignedCount.Load() == 0 {
+	now := w.backend.coarseTime
+	if now < w.nextMoveTime || len(w.moves) == maxMoveCount || w.isDraining || w.assignedCount.Load() == 0 {
 		return
 	}
 	loads := make([]workerLoad, len(g.workers))
@@ -116,26 +124,43 @@ func (g *gateway) beginMove(w *worker) {
 	hasSpace := func(index int) bool {
 		return index >= 0 && loads[index].connectionCount < w.server.GetConnectionLimit()
 	}
-	ownIndex := slices.Index(g.workers, w)
-	if index, links := selectLinkTarget(loads, ownIndex), w.backend.local.activeLinks; hasSpace(index) {
-		w.move, w.moveTarget = w.server.BeginClientMove(links[rand.N(len(links))].client), g.workers[index]
-	} else if index = selectMoveTarget(loads, ownIndex, g.getPackedConnectionLimit(), w.server.CountActiveConnections); hasSpace(index) {
-		w.move, w.moveTarget = w.server.BeginMove(w.load > 1), g.workers[index]
+	ownIndex, limit, move := slices.Index(g.workers, w), g.getPackedConnectionLimit(), pendingMove{deadline: now + moveTimeout}
+	if index, links := selectLinkTarget(loads, ownIndex, limit), w.backend.local.activeLinks; hasSpace(index) {
+		move.Move, move.target = w.server.BeginClientMove(links[rand.N(len(links))].client), g.workers[index]
+	} else if index = selectMoveTarget(loads, ownIndex, limit, w.server.CountActiveConnections); hasSpace(index) {
+		move.Move, move.target = w.server.BeginMove(w.load > 1), g.workers[index]
+		if w.load > 1 && loads[index].load > maxPackedLoad {
+			w.nextMoveTime = now + moveBackOff
+		}
+	}
+	if w.backend.admission.hasWaitingSessions() {
+		move.deadline = now + saturatedMoveTimeout
+	}
+	if move.Move != nil && !slices.ContainsFunc(w.moves, func(other pendingMove) bool { return *other.Move == *move.Move }) {
+		w.moves = append(w.moves, move)
 	}
 }
 
-func (w *worker) continueMove() {
-	if w.move != nil && w.move.FinishMove(w.moveTarget.server, w.moveTarget.loop) {
-		w.move = nil
-		w.backend.counters.movedConnections++
-	}
+func (w *worker) continueMoves() {
+	w.moves = slices.DeleteFunc(w.moves, func(move pendingMove) bool {
+		switch now := w.backend.coarseTime; {
+		case move.FinishMove(move.target.server, move.target.loop):
+			w.backend.counters.movedConnections++
+		case now >= move.deadline:
+			move.CancelMove()
+			w.nextMoveTime = now + moveBackOff
+		default:
+			return false
+		}
+		return true
+	})
 }
 
-func (b *balancer) cancelMove() {
-	if b.move != nil {
-		b.move.CancelMove()
-		b.move = nil
+func (b *balancer) cancelMoves() {
+	for _, move := range b.moves {
+		move.CancelMove()
 	}
+	b.moves = nil
 }
 
 // assignConnection returns the first worker that has few connections, or else that with the fewest.

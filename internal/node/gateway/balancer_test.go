@@ -53,3 +53,39 @@ func TestPacingCostsAClientThatAwaitsEachReplyLittleThroughput(t *testing.T) {
 	require.Equal(t, 1000, countPacedIntervals(80_000, 80_000))
 	require.Less(t, countPacedIntervals(400_000, 80_000), 30)
 }
+
+func TestLinksSpreadOverTheWorkersThatHaveManyClients(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		clientCounts, expected []int
+	}{
+		"many clients":     {[]int{400, 400, 400}, []int{4, 4, 4}},
+		"one idle worker":  {[]int{400, 400, 0}, []int{6, 6, 0}},
+		"pipelining alone": {[]int{8, 8, 0}, []int{12, 0, 0}},
+	} {
+		actual := []int{12, 0, 0}
+		for step := range 100 {
+			var loads []workerLoad
+			for index, count := range scenario.clientCounts {
+				loads = append(loads, workerLoad{float64(count+30*actual[index]) / 1000, min(float64(count), 1), count + actual[index], actual[index]})
+			}
+			if target := selectLinkTarget(loads, step%3, maxPackedConnectionCount); target >= 0 {
+				actual[step%3]--
+				actual[target]++
+			}
+		}
+		require.Equal(t, scenario.expected, actual, name)
+	}
+}
+
+func TestWorkerWhoseReadsQueueIsOverloadedDespiteShortIterations(t *testing.T) {
+	for _, hasWaitingReads := range []bool{false, true} {
+		var b balancer
+		for range 10 {
+			for range 100 {
+				b.recordIteration(routing.MonitorInterval/100, hasWaitingReads)
+			}
+			b.updateLoad(50_000)
+		}
+		require.Equal(t, hasWaitingReads, b.load > 1)
+	}
+}

@@ -42,7 +42,7 @@ func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 	g.listener.Close()
 	g.postToWorkers(func(w *worker) {
 		w.isDraining = true
-		w.cancelMove()
+		w.cancelMoves()
 		w.loop.NewTimer(w.server.EndConnections).Reset(schedule.busyTimeout)
 		w.repeatTask(schedule.idleTimeout, w.server.CloseIdleConnections)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,14 +17,19 @@ import (
 // threads leave it (journal/gateway-scheduling.md). Each gateway assumes that the others are as busy as it is.
 
 const (
-	placementInterval = 100 * time.Millisecond
+	placementInterval = 250 * time.Millisecond
 	// A worker is busy from minBusyFraction of its time, until it has been below that for releaseDelay.
 	minBusyFraction = 0.2
 	releaseDelay    = 2 * time.Second
+	// From maxWriteRatePerCPU sequenced writes a second for each CPU of the host, nodes and services need the loops' CPUs too.
+	maxWriteRatePerCPU = 2500
 )
 
 // threadPlacement is safe on any goroutine.
 type threadPlacement struct {
+	// areCPUsReserved is true while the busy workers that are pinned have their CPUs to themselves.
+	areCPUsReserved atomic.Bool
+
 	mutex sync.Mutex
 	// serviceID is 0 unless the service runs.
 	workerIDs []int
@@ -60,24 +66,38 @@ func (g *gateway) runServiceThread(runLoop func() error) error {
 // placeThreads runs until ctx is done.
 func (g *gateway) placeThreads(ctx context.Context) {
 	share := g.options.CPUShare
-	busyTimes := make([]time.Time, min(len(g.workers), len(share.ListLoopCPUs())))
+	busyTimes := make([]time.Time, len(g.workers))
 	areBusy, wereBusy := make([]bool, len(busyTimes)), make([]bool, len(busyTimes))
-	for len(busyTimes) > 0 && ctx.Err() == nil {
+	var highRateTime time.Time
+	for previousCount, previousTime := uint64(0), time.Now(); len(share.ListLoopCPUs()) > 0 && ctx.Err() == nil; {
+		clock.SleepUntilDone(ctx, placementInterval)
+		now, writeCount := time.Now(), g.countSequencedWrites()
+		if rate := float64(writeCount-previousCount) / now.Sub(previousTime).Seconds(); rate*float64(share.GatewayCount) >= maxWriteRatePerCPU*float64(share.CPUs.Count()) {
+			highRateTime = now
+		}
+		previousCount, previousTime = writeCount, now
 		for index := range busyTimes {
 			if g.workers[index].published.Load().load.busyFraction >= minBusyFraction {
-				busyTimes[index] = time.Now()
+				busyTimes[index] = now
 			}
-			areBusy[index] = time.Since(busyTimes[index]) < releaseDelay
+			areBusy[index] = now.Sub(busyTimes[index]) < releaseDelay && now.Sub(highRateTime) >= releaseDelay
 		}
 		if !slices.Equal(areBusy, wereBusy) {
 			copy(wereBusy, areBusy)
+			g.threads.areCPUsReserved.Store(slices.Contains(areBusy, true))
 			if err := g.applyPlan(share.PlanCPUs(areBusy)); err != nil {
 				g.options.Logger.Warn("the gateway's threads stay on their previous CPUs", "error", err)
 				return
 			}
 		}
-		clock.SleepUntilDone(ctx, placementInterval)
 	}
+}
+
+func (g *gateway) countSequencedWrites() (writeCount uint64) {
+	for _, w := range g.workers {
+		writeCount += w.published.Load().requests.sequencedWrites
+	}
+	return writeCount
 }
 
 func (g *gateway) applyPlan(plan affinity.Plan) error {

@@ -232,11 +232,20 @@ func (s *session) mayAdmit(r *request) bool {
 
 // isBulk reports whether the session gets large replies, or has a deep pipeline of writes. The pipeline of a
 // new session may be either.
-func (s *session) isBulk(class routing.Class) bool {
+func (s *session) isBulk(r *request) bool {
 	if !s.hasHadReply && s.requestCount == 1 {
 		return s.dataSize > bulkSize
 	}
-	return s.expectedReplySize > bulkSize || class.IsWrite() && s.dataSize > bulkSize
+	return s.expectedReplySize > bulkSize || r.class.IsWrite() && s.dataSize > bulkSize && !s.backend.maySequenceBacklog(r)
+}
+
+// maxSequencedBacklog bounds the writes of deep pipelines behind which the payments of other sessions wait in a write channel.
+const maxSequencedBacklog = 512
+
+// maySequenceBacklog keeps the payments that an overload has queued on the write channel, because they would cost a node more.
+func (b *backend) maySequenceBacklog(r *request) bool {
+	index, _ := b.findShardIndex(r)
+	return r.isSequenceable && b.shards[index].main.router.PrepareWriteChannel(maxSequencedBacklog)
 }
 
 // isPaced reports whether a request may yield to payments. None of the session's own may wait behind it.

@@ -67,7 +67,7 @@ func (q *slotQueue) startRequests() {
 		q.nextStarted = r.nextInSlot
 		q.countRouted(r, 1)
 		if r == q.head {
-			q.lastSent, q.connection, q.source, q.isBulk = nil, nil, nil, r.session.isBulk(r.class)
+			q.lastSent, q.connection, q.source, q.isBulk = nil, nil, nil, r.session.isBulk(r)
 			q.isPaced, q.hasScripts = r.session.isPaced(r.class), r.isScript
 		}
 		r.session.backend.routeRequest(r)

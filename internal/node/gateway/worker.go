@@ -44,7 +44,7 @@ func (g *gateway) addWorker(bootID string) error {
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)
 	w.repeatTask(routing.MonitorInterval, func() {
 		w.beginTimeoutChecks()
-		if hasOwnCPU {
+		if hasOwnCPU && g.threads.areCPUsReserved.Load() {
 			w.updateTickPeriod(0)
 		} else {
 			w.updateTickPeriod(g.cpuLoad.GetScarcity())
@@ -74,7 +74,7 @@ func (g *gateway) addWorker(bootID string) error {
 func (w *worker) processIteration() time.Duration {
 	b := w.backend
 	time.Sleep(w.loopLag)
-	w.continueMove()
+	w.continueMoves()
 	w.continueTimeoutChecks()
 	b.admission.admitWaiting()
 	b.links.FlushLinks()
@@ -95,7 +95,7 @@ func (w *worker) processIteration() time.Duration {
 	switch {
 	case b.scheduled.GetLength() > 0:
 		return 0
-	case w.isChecking || w.move != nil:
+	case w.isChecking || len(w.moves) > 0:
 		return min(sleep, pollInterval)
 	}
 	return sleep

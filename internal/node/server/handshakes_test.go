@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,4 +38,21 @@ func TestUnauthenticatedConnectionsAreBoundedAndExcludeNobody(t *testing.T) {
 	var counters Counters
 	h.callOnLoop(func() { counters = h.server.counters })
 	require.Equal(t, maxConnections+pendingLimit-1, counters.ConnectedClients)
+}
+
+func TestHandshakeIntervalDelaysHandshakesAndLosesNone(t *testing.T) {
+	const interval, handshakeCount = 100 * time.Millisecond, 4
+	state := securitytest.OpenStore(t, securitytest.CreateDirectory(t, "blue", "m1"), "blue", "m1").GetState()
+	h := startHarness(t, func(*Options) {})
+	h.callOnLoop(func() {
+		h.server.SetSecurity(state)
+		h.server.SetHandshakeInterval(interval)
+	})
+	config := state.Certificates.ClientPort.Clone()
+	config.ServerName = securitytest.Host
+	startTime := time.Now()
+	for range handshakeCount {
+		require.NoError(t, tls.Client(h.connectClient().socket, config).Handshake())
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), (handshakeCount-1)*interval)
 }

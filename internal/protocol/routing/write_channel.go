@@ -71,6 +71,17 @@ type writeLinks[P any] struct {
 // UseWriteLinks lets writes with a request ID take the read link to the leader's machine, if that has one.
 func (r *Router[P]) UseWriteLinks(host WriteLinkHost[P]) { r.writeLinks.host = host }
 
+// PrepareWriteChannel reports whether a write would now take a channel that has fewer than maxCount in flight.
+// If there is no channel, one will be opened.
+func (r *Router[P]) PrepareWriteChannel(maxCount int) (hasSpace bool) {
+	c := r.writeLinks.channel
+	if c == nil {
+		r.writeLinks.isChannelNeeded = r.writeLinks.host != nil
+		return false
+	}
+	return c.isUsable && !r.writes.hasQueued() && c.inFlight.GetLength() < maxCount
+}
+
 // sendWrite reports whether a channel has taken request.
 func (l *writeLinks[P]) sendWrite(request Request[P]) bool {
 	if l.channel == nil {

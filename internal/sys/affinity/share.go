@@ -31,7 +31,7 @@ func (s Share) PlanCPUs(areBusy []bool) Plan {
 	leaderCPUs, followerCPUs := SplitByRole(s.CPUs)
 	plan, numbers, ownCPUs := Plan{leaderCPUs, s.CPUs, s.CPUs}, ListCPUs(leaderCPUs), s.ListLoopCPUs()
 	reserveCPUs := func(loopIndex int) {
-		for _, cpu := range numbers[loopIndex*s.GatewayCount : min((loopIndex+1)*s.GatewayCount, len(numbers))] {
+		for _, cpu := range numbers[min(loopIndex*s.GatewayCount, len(numbers)):min((loopIndex+1)*s.GatewayCount, len(numbers))] {
 			plan.LeaderCPUs.Clear(cpu)
 			plan.OtherCPUs.Clear(cpu)
 		}

@@ -1,7 +1,9 @@
 package eventloop_test
 
 import (
+	"bytes"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -45,4 +47,35 @@ func TestStageSeesInputThatArrivesDuringTheIteration(t *testing.T) {
 	case <-time.After(2 * looptest.Timeout):
 		t.Fatal("DispatchStage has consumed the wake-up of a posted task")
 	}
+}
+
+func TestStagePassesABacklogOfClientsAndPrecedesTimers(t *testing.T) {
+	const clientCount = 400
+	loop := looptest.StartWithProcess(t, func() time.Duration { return eventloop.Forever })
+	var order []byte
+	server := startServer(loop, eventloop.PriorityClient, func(_ *eventloop.Conn, input []byte) int {
+		order = append(order, input...)
+		return len(input)
+	})
+	var clients []*net.TCPConn
+	for index := range clientCount + 1 {
+		clients = append(clients, dialServer(t, server.address))
+		if index >= clientCount-1 {
+			loop.WaitUntil("the connections are accepted", func() bool { return len(server.handlers) == index+1 })
+		}
+	}
+	loop.Execute(func() {
+		stage, err := loop.AddStage()
+		require.NoError(t, err)
+		server.handlers[clientCount].conn.SetStage(stage)
+		for _, client := range clients[:clientCount] {
+			writeText(t, client, "c")
+		}
+		writeText(t, clients[clientCount], "s")
+		loop.NewTimer(func() { order = append(order, 't') }).Reset(0)
+		time.Sleep(50 * time.Millisecond)
+	})
+	loop.WaitUntil("all input is read", func() bool { return len(order) == clientCount+2 })
+	require.Less(t, bytes.IndexByte(order, 's'), clientCount/2)
+	require.Less(t, bytes.IndexByte(order, 's'), bytes.IndexByte(order, 't'))
 }

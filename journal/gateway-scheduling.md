@@ -1,0 +1,61 @@
+# Scheduling in the gateway
+
+## Problem
+
+Release 0.5.0 missed the read p99 of 2 ms for plain clients, and collapsed in overload. Links shared one epoll queue with thousands of clients, their delay counted as a failure, and the requests then moved to the nodes, which took the gateways' CPUs.
+
+## Method
+
+`benchmarks/targets.py` ran 64 x 5 processes on 24 of 32 vCPUs (AMD EPYC), with 2 million keys and every answer checked. A temporary build had switches in shared memory, so one cluster ran the variants alternately, for 3 to 5 s each.
+Latencies are p50/p99 in ms. Hosts differed, and steal rose with the CPUs in use, so only the figures of one row compare. Runs with a steal above 1.5 are omitted unless stated.
+
+## Design
+
+| Part | Reason |
+|---|---|
+| Incoming links, and outgoing links with the connections to nodes, each have an epoll set, which every iteration polls | They wait for no client, and input that arrives during an iteration is handled in it. This replaces the [second poll](read-latency.md#options) |
+| Those sets are also polled before timers, after a millisecond without a poll | Otherwise a timer takes an unread reply for silence |
+| All input is parsed, but an iteration starts the reads of only 40 connections | Receiving is a tenth of a request's cost and sending over half. The backlog thus forms where debits can pass it |
+| That budget, and the events of one wait, grow with the lag of the last iteration | With 128 events and a lag of 300 ms, a loop served 430 requests a second. A threshold of lag was rejected: a backlog of 3,000 clients exceeds it by itself, and would keep the limit off |
+| The service queues 1 MiB of writes for a shard, and a deep pipeline of payments stays on the write channel | Both overflowed to the nodes. At twelve times peak, 1% of the debits were sequenced before, and 91% afterwards |
+
+`TRYAGAIN` for a full sequencing window was rejected without being built. It ends the order of a channel, whose later writes would all go to the node.
+
+## CPUs
+
+A loop without a tick fills its CPU at any of these loads. Leaders that the kernel wakes there wait for it, and the reads of hot keys wait for the leaders.
+
+| Change | Load | Result | Verdict |
+|---|---|---|---|
+| Three loops instead of four, and links spread over them | 6,000 connections | Read p99 7.7 and 7.7; then 4.3, 5.8, 6.5 and 7.2 on other hosts | Kept. The first loop had all twelve incoming links |
+| Leaders and the gateway's other threads leave the CPUs of busy loops | The same | From 4.3, 6.5 and 5.8 to 2.3, 4.2 and 2.4 | Kept |
+| | 125,000 debits/s | From 8.8 and 14 to 35 and 248 | So it ends at 2,500 writes a second for each CPU |
+| | Ten times peak on links | From 5.1 to 2,032 | The same |
+| No longer tick on a reserved CPU | 6,000 connections | Read p50 from 0.82 to 0.55 and from 0.84 to 0.62, the same p99, 1.8 cores more | Kept |
+| Loops and services poll instead of sleeping | Go client | From 0.30/0.78 to 0.18/0.56, for 3.5 cores; with a steal of 0.5 or more, no gain | Not kept |
+| Two loops for each machine | Pipelining | From 1.1/2.4 to 0.7/1.9 to 3.3, for 3 cores | Not kept |
+| A loop only for incoming links | Pipelining; 6,000 connections | p50 0.75, and no lower p99; the other two loops saturate | Not kept |
+| Two loops for each machine | 6,000 connections | Saturated at 421,000 requests/s | So a machine has three for five CPUs, not one for two |
+| Scheduler slices of 100 us for leaders and services | Pipelining | p99 from 2.5 and 3.5 to 4.6 and 11, and a collapse at four times peak | Not kept |
+| Followers on three CPUs, and leaders on six | 6,000 connections | 2.6 in the one run without steal. On average 28 followers waited for a CPU | Not kept |
+
+**Wrong guess: admission leaves the balancer alone.** It bounds the iterations, so the balancer no longer saw an overload, and one loop of each machine took twelve times peak. Reads that wait now count as load.
+
+**Wrong guess: a lower threshold only spreads the load sooner.** With 700 us instead of 1 ms, connections moved away and back 56 to 211 times in a run. Each move stops its connection, and a moved link loses its write channels. The read p99 at peak rose from 2.0 to between 2.2 and 3.5.
+
+## All loops lag by 300 ms
+
+Eight shards on a busy host had 1,000 reads and 1,000 debits a second on 15,000 connections. From 7 s after the start of the lag, debits took 3.8/4.6 s with 0.5.0, and take 3.4/4.0 s now. **The deadline of 2 s is missed.**
+A lagging loop sends 300 ms after it has read, and input waits up to 300 ms for that read.
+
+| Path | Delays of 300 ms | Further waits of up to 300 ms | Least time |
+|---|---|---|---|
+| Through the nodes, as now | 7: the gateway, the leader three times, and a follower to store, to acknowledge and to confirm | 7 | 2.1 s |
+| The same if only nodes lag, with grants | 5: four messages, and the reply | 2 | 1.5 s; 1.8/2.7 s measured |
+| Sequenced, if only nodes lag | 4: the messages | 1 | 1.2 s |
+| Sequenced, if services lag too | Those 4, and six iterations of services | 10 | Above 2 s |
+
+The gateway's second delay, of the reply, is gone, because it now reads the nodes directly before it writes to the clients. The rest is the commit and its confirmation, on which [leaderless reads](leaderless-reads.md) rely.
+
+Sequencing would meet the deadline if only nodes lag, but does not run then. A trial lifted the permit's limit on round trips, the channel's timeout and the limit of four entries, and gained nothing: a permit lasts until log time would stop, which was 250 ms, and the leader renews it every 300 ms.
+Writes would have to wait for the renewal. The first seconds would still miss, because senders must take a silence of 100 ms for a paused leader.
