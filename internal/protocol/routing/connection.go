@@ -251,6 +251,8 @@ func (c *Connection[P]) checkSilence() {
 	switch {
 	case c.hasExpiredWrite():
 		c.HandleClose(errWriteExpired)
+	case c.silence >= ReadTimeout && c.router.shard.isMoved(WholeShard):
+		c.closeAfterSilence() // No probe would find a successor, because every node redirects ProbeKey.
 	case c.isRetired:
 		c.retireConnection()
 	case !c.isTimedOut():

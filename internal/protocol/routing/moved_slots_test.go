@@ -54,3 +54,16 @@ func TestHedgedReadIsAnsweredByTheNextOwnerOfItsSlot(t *testing.T) {
 	target.advanceClock(time.Second)
 	require.Equal(t, target.leader, target.requests[0].answeringNode)
 }
+
+func TestWriteLeavesTheSilentLeaderOfAShardWithoutSlots(t *testing.T) {
+	source := newFakeShard(t, DefaultRetryTimeout)
+	source.router.shard.Slots = slot.NewFullSet()
+	source.submitRequest(DeduplicatedWrite)
+	source.advanceClock(time.Second)
+	source.pauseNode(source.leader, time.Hour)
+	source.submitRequest(DeduplicatedWrite)
+	source.router.AdoptTable(parseRuns(t, slot.Run{Range: slot.Range{Last: slot.Count - 1}, Shard: 1, Version: 2}))
+	source.advanceClock(ReadTimeout + 2*MonitorInterval)
+	require.Len(t, source.movedRequests, 1)
+	require.True(t, source.movedRequests[0].IsUncertain)
+}
