@@ -66,10 +66,9 @@ func (r *Reconciler) RunPlans(ctx context.Context) {
 
 func (r *Reconciler) runPlan(ctx context.Context, execute Executor, run *Run) {
 	for lastFailure := ""; ctx.Err() == nil && !run.GetPlan().HasEnded; {
-		// A call may wait for the nodes of a shard that another plan retires.
-		shardCount, kind := len(run.GetClient().GetDocument().Shards), run.GetPlan().Kind
+		previous, kind := run.GetClient().GetDocument(), run.GetPlan().Kind
 		callContext, cancel := run.CancelWhen(ctx, func(document *configuration.Document) bool {
-			return len(document.Shards) < shardCount && kind != configuration.KindSlots
+			return kind != configuration.KindSlots && hasStartedOrRetiredShard(previous, document)
 		})
 		err := execute(callContext, run)
 		isObsolete := callContext.Err() != nil
@@ -92,6 +91,17 @@ func (r *Reconciler) runPlan(ctx context.Context, execute Executor, run *Run) {
 			clock.SleepUntilDone(ctx, retryInterval)
 		}
 	}
+}
+
+// hasStartedOrRetiredShard reports whether a call that began with previous may wait in vain: for a shard that it takes to be
+// starting, or for the nodes of one that another plan has retired.
+func hasStartedOrRetiredShard(previous, current *configuration.Document) bool {
+	for index := range previous.Shards {
+		if index >= len(current.Shards) || previous.Shards[index].IsStarting() && !current.Shards[index].IsStarting() {
+			return true
+		}
+	}
+	return false
 }
 
 // storeEdits puts the edits that arrive during one write into the next.
