@@ -2,9 +2,9 @@ package clustersim
 
 import (
 	"fmt"
+	"io/fs"
 	"net/netip"
-	"os"
-	"path"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +34,8 @@ type machine struct {
 	// supervisor is the last one that has started.
 	supervisor          *simkernel.Process
 	runsPreviousRelease bool
+	// isSpare is true if the first cluster file lacks the machine.
+	isSpare bool
 	// outageCount is the number of faults that keep the machine powered off.
 	outageCount int
 }
@@ -50,20 +52,22 @@ func (r *run) createCluster() {
 	} else {
 		arguments = append(arguments, "--allow-insecure")
 	}
-	for index := range s.MachineCount {
-		m := &machine{Machine: r.kernel.AddMachine(fmt.Sprint("m", index+1), netip.AddrFrom4([4]byte{10, 0, 0, byte(index + 1)}))}
-		m.CPUCount, m.runsPreviousRelease = s.CPUCount, s.HasPreviousRelease && (index == 0 || r.random.drawBool(0.7))
-		offset := r.random.drawLogUniform(time.Millisecond, maxWallClockError)
-		m.StepWallClock(drawElement(r.random, -offset, 0, offset))
-		r.machines, arguments = append(r.machines, m), append(arguments, m.Address.String())
+	for range s.MachineCount {
+		arguments = append(arguments, r.addMachine().Address.String())
 	}
 	r.firstClusterFile = r.requireCommand(arguments...).Output
 	r.operator.WriteFile(clusterFile, r.firstClusterFile, 0o644)
 	if s.UsesTLS {
 		r.requireCommand("certs", "--config", clusterFile)
 	}
+	if s.HasSpareMachine {
+		spare := r.addMachine()
+		if spare.isSpare = true; s.UsesTLS {
+			r.requireCommand("certs", "--config", clusterFile, spare.formatArgument())
+		}
+	}
 	for _, m := range r.machines {
-		r.copyConfiguration(m.Machine)
+		writeFiles(m.Machine, r.readConfiguration())
 		r.startSupervisor(m)
 	}
 	r.requireCommand("init", "--config", clusterFile)
@@ -75,8 +79,9 @@ func (r *run) createCluster() {
 	for index := range applicationCount {
 		r.applications = append(r.applications, r.kernel.AddMachine(fmt.Sprint("app", index+1), netip.AddrFrom4([4]byte{10, 0, 1, byte(index + 1)})))
 	}
-	for _, m := range r.listHosts() {
-		r.copyConfiguration(m)
+	r.firstConfiguration = r.readConfiguration()
+	for _, m := range r.applications {
+		writeFiles(m, r.firstConfiguration)
 	}
 	for _, m := range r.machines {
 		go r.restartSupervisors(m)
@@ -84,6 +89,24 @@ func (r *run) createCluster() {
 	if s.HasApplicationGateway {
 		r.startApplicationGateway()
 	}
+}
+
+func (r *run) addMachine() *machine {
+	number := len(r.machines) + 1
+	m := &machine{Machine: r.kernel.AddMachine(fmt.Sprint("m", number), netip.AddrFrom4([4]byte{10, 0, 0, byte(number)}))}
+	m.CPUCount, m.runsPreviousRelease = r.settings.CPUCount, r.settings.HasPreviousRelease && (number == 1 || r.random.drawBool(0.7))
+	offset := r.random.drawLogUniform(time.Millisecond, maxWallClockError)
+	m.StepWallClock(drawElement(r.random, -offset, 0, offset))
+	r.machines = append(r.machines, m)
+	return m
+}
+
+// formatArgument returns the MACHINE of leasekv member.
+func (m *machine) formatArgument() string {
+	if m.isSpare {
+		return m.Name + "=" + m.Address.String()
+	}
+	return m.Name
 }
 
 // startApplicationGateway also replaces a running one.
@@ -113,17 +136,21 @@ func (r *run) listHosts() []*simkernel.Machine {
 	return hosts
 }
 
-// copyConfiguration copies the operator's files that target lacks. It must run on the operator's machine.
-func (r *run) copyConfiguration(target *simkernel.Machine) {
-	for directories := []string{configurationDirectory}; len(directories) > 0; directories = directories[1:] {
-		entries, _ := os.ReadDir(directories[0])
-		for _, entry := range entries {
-			if entryPath := path.Join(directories[0], entry.Name()); entry.IsDir() {
-				directories = append(directories, entryPath)
-			} else if target.ReadFile(entryPath) == nil {
-				target.WriteFile(entryPath, r.operator.ReadFile(entryPath), 0o600)
-			}
+// readConfiguration returns the operator's files by their paths. It must run on the operator's machine.
+func (r *run) readConfiguration() map[string][]byte {
+	files := map[string][]byte{}
+	_ = filepath.WalkDir(configurationDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = r.operator.ReadFile(path)
 		}
+		return nil
+	})
+	return files
+}
+
+func writeFiles(target *simkernel.Machine, files map[string][]byte) {
+	for _, path := range sortKeys(files) {
+		target.WriteFile(path, files[path], 0o600)
 	}
 }
 
@@ -136,7 +163,7 @@ func (r *run) startSupervisor(m *machine) {
 	if m.runsPreviousRelease {
 		environment = append(environment, "LEASEKV_SIMULATED_PREVIOUS_RELEASE=1")
 	}
-	m.supervisor = r.startProgram(m.Machine, environment, "machine", "--config", clusterFile, "--name", m.Name, "--data-dir", "/var/lib/leasekv")
+	m.supervisor = r.startProgram(m.Machine, environment, "machine", "--config", clusterFile, "--name", m.Name, "--data-dir", "/var/lib/leasekv", fmt.Sprint("--join=", m.isSpare))
 }
 
 // restartSupervisors is the process manager of m.
@@ -191,6 +218,7 @@ var expectedExitCauses = []string{
 	// A supervisor that is asked to stop kills its nodes after a timeout.
 	"the stop was not clean",
 	"the node has stopped before it had copied its last writes from the shared log",
+	"no space left on device",
 	// Of two successors at one time, only one replaces a gateway.
 	"replace the gateway at 10.0.1.1",
 }
@@ -231,9 +259,11 @@ func (r *run) checkConvergence() {
 	}
 }
 
-// listProblems takes the output of leasekv status. It omits the warning of saved writes, which lasts until an operator deletes their file.
+// listProblems takes the output of leasekv status. It omits the warnings of saved writes and of crashes, which outlast their causes.
 func listProblems(status string) []string {
 	_, table, _ := strings.Cut(status, "EXAMPLE\n")
 	table, _, _ = strings.Cut(table, "\n\n")
-	return slices.DeleteFunc(strings.Split(table, "\n"), func(row string) bool { return row == "" || strings.Contains(row, "writes replaced") })
+	return slices.DeleteFunc(strings.Split(table, "\n"), func(row string) bool {
+		return row == "" || strings.Contains(row, "writes replaced") || strings.Contains(row, " crashed ")
+	})
 }

@@ -20,7 +20,7 @@ func (r *run) runCommands(ctx context.Context) {
 }
 
 func (r *run) listCommands() []action {
-	target := drawElement(r.random, r.machines...).Name
+	target, destination := drawElement(r.random, r.machines...).Name, drawElement(r.random, r.machines...).formatArgument()
 	shard := strconv.Itoa(r.random.IntN(r.settings.ShardCount))
 	newAction := func(name string, weight int, arguments ...string) action {
 		return action{name, weight, func() bool { return r.attemptCommand(arguments...) }}
@@ -32,10 +32,12 @@ func (r *run) listCommands() []action {
 		newAction("drain", 1, "drain", target),
 		newAction("undrain", 1, "drain", target, "--undo"),
 		newAction("restart", 1, "restart", target),
-		newAction("member-move", 2, "member", "move", "--from", target),
-		newAction("member-replace", 2, "member", "replace", "--node", fmt.Sprint(drawElement(r.random, r.cluster.Nodes...).ID), target),
-		newAction("member-grow", 1, "member", "grow", target),
+		newAction("member-move", 4, "member", "move", "--from", target, destination),
+		newAction("member-replace", 6, "member", "replace", "--node", fmt.Sprint(drawElement(r.random, r.cluster.Nodes...).ID), destination),
+		newAction("member-grow", 1, "member", "grow", destination),
+		newAction("member-add", 1, "member", "add", "--shard", shard, destination),
 		newAction("setting", 1, "setting", "set", fmt.Sprintf("memory_limit_mib=%d", 1024+r.random.IntN(1024))),
+		newAction("setting-with-restart", 1, "setting", "set", fmt.Sprintf("request_timeout=%dms", 1000+r.random.IntN(500))),
 		newAction("plan-cancel", 1, "plan", "cancel"),
 		{"export", 4, r.checkExport},
 		{"backup", 1 + weighIf(r.settings.EndsWithRestore, 12), r.checkBackup},

@@ -61,7 +61,7 @@ func (r *run) readExport(kind string, m *simkernel.Machine, path string, minChai
 	counts, values := map[string]int{}, map[string]string{}
 	for _, row := range rows {
 		counts[row[0]]++
-		values[row[0]] = row[1]
+		values[row[0]] = trimPadding(row[1])
 	}
 	r.checkStaticKeys(kind, counts, 1)
 	for index, key := range r.chainKeys {
@@ -114,39 +114,13 @@ func (r *run) checkBackup() bool {
 	return true
 }
 
-// checkRestore destroys the cluster, and restores the last backup on empty machines.
-func (r *run) checkRestore() {
-	if r.backupPath == "" {
-		return
-	}
-	for _, m := range r.applications {
-		m.PowerOff(false)
-	}
-	if r.archiveHost != nil {
-		r.archiveHost.PowerOff(false)
-	}
-	r.operator.WriteFile(clusterFile, r.firstClusterFile, 0o644)
-	for _, m := range r.machines {
-		m.PowerOff(false)
-		m.EraseDisk()
-		r.copyConfiguration(m.Machine)
-		m.PowerOn()
-		r.startSupervisor(m)
-	}
-	r.requireCommand("restore", "--config", clusterFile, "--input", r.backupPath, "--timeout", healingTimeout.String())
-	path := r.newPath("/tmp/restored-%d.csv")
-	r.requireCommand("export", "--config", clusterFile, "--output", path, "--timeout", healingTimeout.String())
-	r.readExport("restore", r.operator, path, r.backupChainLength)
-	r.checkExportedCuts()
-}
-
 // startArchiver returns once the archive holds the static keys.
 func (r *run) startArchiver() {
 	if !r.settings.HasArchiver {
 		return
 	}
 	r.archiveHost = r.kernel.AddMachine("archiver", netip.AddrFrom4([4]byte{10, 0, 3, 1}))
-	r.copyConfiguration(r.archiveHost)
+	writeFiles(r.archiveHost, r.firstConfiguration)
 	r.restartArchiver()
 	r.waitUntil("the archive is current", r.isArchiveCurrent)
 }

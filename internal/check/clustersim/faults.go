@@ -21,9 +21,9 @@ const (
 // faults is the state of the injection.
 type faults struct {
 	// healFunctions may be called more than once.
-	healFunctions []func()
-	areHealed     bool
-	hasErasedDisk bool
+	healFunctions                   []func()
+	areHealed                       bool
+	hasErasedDisk, hasFrozenMachine bool
 	// onNextCommand may be nil.
 	onNextCommand func(*simkernel.Process)
 }
@@ -95,8 +95,10 @@ func (f *fault) listFaults() []action {
 		{"delay-links", 3, f.delayLinks},
 		{"reset-connections", 3, f.resetConnections},
 		{"clock-drift", 2, f.changeClockRate},
+		{"freeze", 1, f.freezeMachine},
 		{"wall-clock-step", 1, f.stepWallClock},
 		{"stall-disk", 3, f.stallDisk},
+		{"full-disk", 2, f.fillDisk},
 		{"slow-disk", 1, func() bool { return f.addDelay("disk", &f.target.DiskDelay, 100*time.Millisecond) }},
 		{"loop-lag", 2, func() bool { return f.addDelay("event loops", &f.target.LoopLag, 300*time.Millisecond) }},
 		{"replace-gateway", weighIf(f.settings.HasApplicationGateway, 8), f.replaceApplicationGateway},
@@ -207,7 +209,8 @@ func (f *fault) eraseDisk() bool {
 	f.hasErasedDisk = f.powerOff(f.target)
 	f.writeTrace("fault: erase the disk of %s", f.target.Name)
 	f.target.EraseDisk()
-	f.copyConfiguration(f.target.Machine)
+	// The files may be outdated, and list a user who has been removed since.
+	writeFiles(f.target.Machine, drawElement(f.random, f.firstConfiguration, f.readConfiguration()))
 	return true
 }
 
@@ -257,12 +260,12 @@ func (f *fault) changeClockRate() bool {
 	return true
 }
 
-// stepWallClock steps only forward, because a step back can make a node distrust its files.
 func (f *fault) stepWallClock() bool {
 	step := f.random.drawLogUniform(time.Millisecond, time.Minute)
 	if f.settings.HasArchiver {
-		step = min(step, maxWallClockError) // Its cuts need clocks within 5 s of its own.
+		step = min(step, maxWallClockError/4) // Its cuts need clocks within 5 s of its own.
 	}
+	step = drawElement(f.random, step, -step)
 	f.writeTrace("fault: the wall clock of %s steps by %v", f.target.Name, step)
 	f.target.StepWallClock(step)
 	return true
@@ -272,6 +275,27 @@ func (f *fault) stallDisk() bool {
 	f.duration = min(f.duration, f.settings.FaultDuration/2) // A stall cannot be ended early.
 	f.writeTrace("fault: stall the disk of %s for %v", f.target.Name, f.duration)
 	f.target.DiskStallEnd = simkernel.GetTime() + f.duration
+	return true
+}
+
+func (f *fault) fillDisk() bool {
+	f.writeTrace("fault: fill the disk of %s for %v", f.target.Name, f.duration)
+	f.target.IsDiskFull = true
+	f.scheduleHealing(func() { f.target.IsDiskFull = false })
+	return true
+}
+
+// freezeMachine pauses a machine together with its lease clocks. It happens at most once, and stays below max_clock_pause.
+func (f *fault) freezeMachine() bool {
+	if f.hasFrozenMachine {
+		return false
+	}
+	timing := f.cluster.Timing
+	f.hasFrozenMachine = true
+	f.duration = time.Duration(f.random.Float64() * timing.MaxClockPause.Seconds() / timing.ElectionTimeout.Seconds() * float64(timing.GetMinElectionTimeout()))
+	f.writeTrace("fault: stop the clocks of %s", f.target.Name)
+	f.target.StopClocks(f.duration)
+	f.pauseMachine(f.target.Machine)
 	return true
 }
 

@@ -56,7 +56,7 @@ func (r *run) checkRecord(entry client.FeedEntry) {
 		if !hasUniqueValues(effect.Key) {
 			continue
 		}
-		r.versions[effect.Key] = append(r.versions[effect.Key], version{effect.Value, record.Timestamp})
+		r.versions[effect.Key] = append(r.versions[effect.Key], version{trimPadding(effect.Value), record.Timestamp})
 		if expected := strconv.Itoa(len(r.versions[effect.Key])); strings.HasPrefix(effect.Key, chainPrefix) {
 			if r.chainRecordCount++; effect.Value != expected {
 				r.failCheck(sim.CheckFeed, "record %s sets %s to %s, expected %s", entry.ID, effect.Key, effect.Value, expected)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
@@ -18,6 +19,8 @@ import (
 const (
 	maxPipelineDepth = 24
 	orderedPrefix    = "ordered:"
+	// valuePadding makes a value large enough to be paced.
+	valuePadding = "x"
 )
 
 // pipelineClient is the only writer of its keys, so each reply shows whether its requests execute in the order sent.
@@ -130,10 +133,15 @@ func (c *pipelineClient) drawRequest() (request pipelinedRequest, arguments []st
 		return request, []string{"GET", request.key.name}
 	}
 	c.lastValue++
-	if request.value = strconv.Itoa(c.lastValue); c.settings.HasScripts && c.random.drawBool(0.2) {
-		return request, []string{"EVAL", "return redis.call('SET', KEYS[1], ARGV[1], 'GET')", "1", request.key.name, request.value}
+	request.value = strconv.Itoa(c.lastValue)
+	paddedValue := request.value
+	if c.settings.HasBulkWrites && c.random.drawBool(0.1) {
+		paddedValue += strings.Repeat(valuePadding, drawElement(c.random, 17<<10, 70<<10))
 	}
-	return request, []string{"SET", request.key.name, request.value, "GET"}
+	if c.settings.HasScripts && c.random.drawBool(0.2) {
+		return request, []string{"EVAL", "return redis.call('SET', KEYS[1], ARGV[1], 'GET')", "1", request.key.name, paddedValue}
+	}
+	return request, []string{"SET", request.key.name, paddedValue, "GET"}
 }
 
 func (r pipelinedRequest) markUncertain() {
@@ -143,7 +151,7 @@ func (r pipelinedRequest) markUncertain() {
 }
 
 func (c *pipelineClient) checkReply(request pipelinedRequest, reply resp.Reply) {
-	key, actual := request.key, string(reply.Bytes)
+	key, actual := request.key, trimPadding(string(reply.Bytes))
 	if key == nil {
 		c.writeTrace("%s: CLIENT TIMEOUT returns %q", c.name, actual)
 		return
@@ -181,5 +189,7 @@ func (c *pipelineClient) handleError(request pipelinedRequest, text []byte) {
 		}
 	}
 }
+
+func trimPadding(value string) string { return strings.TrimRight(value, valuePadding) }
 
 func sortKeys[V any](values map[string]V) []string { return slices.Sorted(maps.Keys(values)) }

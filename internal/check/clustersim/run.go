@@ -48,6 +48,8 @@ type run struct {
 	cluster *topology.Cluster
 	// firstClusterFile is the content of that file before init.
 	firstClusterFile []byte
+	// firstConfiguration holds the operator's files from before the faults.
+	firstConfiguration map[string][]byte
 
 	faults
 	workloads
@@ -79,13 +81,17 @@ func (r *run) runPhases() {
 	r.startWorkloads()
 	r.startArchiver()
 
-	ctx, cancel := context.WithTimeout(context.Background(), r.settings.FaultDuration)
-	defer cancel()
 	var commands sync.WaitGroup
-	for range operatorCount {
-		commands.Go(func() { r.runCommands(ctx) })
+	if runScenario := findScenario(r.focus); runScenario != nil {
+		runScenario(r)
+	} else {
+		ctx, cancel := context.WithTimeout(context.Background(), r.settings.FaultDuration)
+		defer cancel()
+		for range operatorCount {
+			commands.Go(func() { r.runCommands(ctx) })
+		}
+		r.injectFaults(ctx)
 	}
-	r.injectFaults(ctx)
 
 	r.writeTrace("all faults end")
 	r.healFaults()
@@ -99,6 +105,9 @@ func (r *run) runPhases() {
 	r.checkExportedCuts()
 	if r.settings.EndsWithLastingFault {
 		r.checkLastingFault()
+	}
+	if r.settings.EndsWithRecover {
+		r.checkRecover()
 	}
 	if r.settings.EndsWithRestore {
 		r.checkRestore()

@@ -20,8 +20,10 @@ type settings struct {
 	// HasBulkWrites makes the logs exceed what leaders keep in memory, and HasReadBursts exceeds the gateways' admission.
 	HasBulkWrites, HasReadBursts                   bool
 	HasApplicationGateway, HasScripts, HasArchiver bool
-	// EndsWithLastingFault and EndsWithRestore add a phase after the convergence.
-	EndsWithLastingFault, EndsWithRestore bool
+	// HasSpareMachine adds a machine that the cluster file lacks.
+	HasSpareMachine bool
+	// These add a phase after the convergence.
+	EndsWithLastingFault, EndsWithRecover, EndsWithRestore bool
 	// FaultDuration is the length of the phase with faults, and FaultInterval the mean time between two of them.
 	FaultDuration, FaultInterval time.Duration
 	// RequestInterval is the mean time between the requests of one client.
@@ -38,13 +40,15 @@ func drawSettings(random generator, focus []string) settings {
 		FaultDuration: 6 * time.Second, FaultInterval: random.drawLogUniform(300*time.Millisecond, 2*time.Second),
 		RequestInterval: random.drawLogUniform(20*time.Millisecond, 60*time.Millisecond),
 	}
-	s.HasBulkWrites, s.HasReadBursts, s.HasScripts, s.HasArchiver = random.drawBool(0.1), random.drawBool(0.1), random.drawBool(0.2), random.drawBool(0.15)
+	s.HasBulkWrites, s.HasReadBursts, s.HasScripts, s.HasArchiver = random.drawBool(0.15), random.drawBool(0.1), random.drawBool(0.2), random.drawBool(0.15)
 	s.HasApplicationGateway, s.EndsWithLastingFault, s.EndsWithRestore = !s.UsesTLS && random.drawBool(0.3), random.drawBool(0.3), random.drawBool(0.1)
+	s.HasSpareMachine, s.EndsWithRecover = s.MachineCount == 3 && random.drawBool(0.5), random.drawBool(0.15)
 	if len(focus) > 0 {
 		s = settings{
 			MachineCount: 4, ShardCount: 2, ReplicaCount: 3, Profile: "fast", CPUCount: s.CPUCount, LinkLatency: s.LinkLatency, DiskLatency: s.DiskLatency,
 			FaultDuration: s.FaultDuration, FaultInterval: s.FaultInterval, RequestInterval: s.RequestInterval,
 			UsesTLS: slices.Contains(focus, "user"), HasPreviousRelease: slices.Contains(focus, "upgrade"), HasArchiver: slices.Contains(focus, "stop-archiver"),
+			HasBulkWrites: slices.Contains(focus, "bulk-writes"), EndsWithRecover: slices.Contains(focus, "recover"),
 			HasApplicationGateway: slices.Contains(focus, "replace-gateway"), EndsWithRestore: slices.Contains(focus, "backup"), EndsWithLastingFault: slices.Contains(focus, "cut-one-link"),
 		}
 	}

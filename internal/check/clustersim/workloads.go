@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
@@ -107,8 +108,7 @@ func (r *run) dialSocket(ctx context.Context, address string) (net.Conn, error) 
 }
 
 func (r *run) getGatewayAddress(m *machine) string {
-	address, _ := r.cluster.FindGatewayAddress(m.Name)
-	return address
+	return net.JoinHostPort(m.Address.String(), strconv.Itoa(r.cluster.GatewayPort))
 }
 
 // startWorkloads shares the same keys between Go clients on two hosts, a client of the gateways, and a reader on each machine.

@@ -31,6 +31,7 @@ var detections = map[string]struct {
 	"new-directory-counted-without-sync":   {[]string{"power-loss-of-several"}, []sim.Check{sim.CheckLiveness, sim.CheckDurability}},
 	"cut-omits-replay":                     {[]string{"export"}, []sim.Check{clustersim.CheckCut}},
 	"gateway-never-detours":                {[]string{"cut-one-link"}, []sim.Check{sim.CheckLiveness}},
+	"paced-write-is-overtaken":             {[]string{"bulk-writes"}, []sim.Check{sim.CheckConnectionOrder}},
 	"timeout-keeps-write":                  {[]string{"isolate"}, []sim.Check{sim.CheckConnectionOrder}},
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/clustersim"
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 )
 
@@ -50,4 +51,13 @@ func TestSeedReplaysWithATrace(t *testing.T) {
 	require.NotZero(t, expected.Fingerprint)
 	require.Equal(t, expected, actual)
 	require.Contains(t, trace.String(), "election-won")
+}
+
+func TestScenariosKeepThePromises(t *testing.T) {
+	for _, name := range clustersim.ListScenarios() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Nil(t, Program{Path: programPath, Focus: []string{name}}.RunSeed(1).Violation)
+		})
+	}
 }

@@ -36,9 +36,9 @@ func (o *openInode) callFile(c *call) (int, syscall.Errno) {
 	case unix.SYS_PREAD64:
 		return o.readData(getBytes(a[1], a[2]), int64(a[3])), 0
 	case unix.SYS_PWRITE64:
-		return o.writeAt(getBytes(a[1], a[2]), int64(a[3]), false), 0
+		return o.writeAt(getBytes(a[1], a[2]), int64(a[3]), false)
 	case unix.SYS_PWRITEV2:
-		return o.writeAt(joinVectors(getSlice[unix.Iovec](a[1], a[2])), int64(a[3]), a[5]&unix.RWF_DSYNC != 0), 0
+		return o.writeAt(joinVectors(getSlice[unix.Iovec](a[1], a[2])), int64(a[3]), a[5]&unix.RWF_DSYNC != 0)
 	case unix.SYS_LSEEK:
 		o.offset, o.unlistedNames = int64(a[1])+[...]int64{io.SeekCurrent: o.offset, io.SeekEnd: o.size}[a[2]], nil
 		return int(o.offset), 0

@@ -172,16 +172,24 @@ func (o *openInode) writeBytes(data []byte) (int, syscall.Errno) {
 	if o.flags&unix.O_APPEND != 0 {
 		o.offset = o.size
 	}
-	o.offset += int64(len(data))
-	return o.writeAt(data, o.offset-int64(len(data)), false), 0
+	size, errno := o.writeAt(data, o.offset, false)
+	o.offset += int64(size)
+	return size, errno
 }
 
-func (o *openInode) writeAt(data []byte, offset int64, isDurable bool) int {
+func (o *openInode) writeAt(data []byte, offset int64, isDurable bool) (int, syscall.Errno) {
+	if o.lacksSpace(offset + int64(len(data))) {
+		return 0, unix.ENOSPC
+	}
 	if o.writeData(data, offset); len(data) > 0 && (isDurable || o.flags&unix.O_DSYNC != 0) {
 		o.disk.waitForSync()
 		o.syncRange(offset, offset+int64(len(data)))
 	}
-	return len(data)
+	return len(data), 0
+}
+
+func (n *inode) lacksSpace(size int64) bool {
+	return n.disk.machine.IsDiskFull && size > n.size && !n.isNull && n.parent.parent != n.disk.createDirectories("/dev/shm")
 }
 
 func (o *openInode) closeObject() {

@@ -25,6 +25,8 @@ type Machine struct {
 	LoopLag time.Duration
 	// DiskDelay is added to each sync. None completes before DiskStallEnd.
 	DiskDelay, DiskStallEnd time.Duration
+	// IsDiskFull fails each write that would extend a file outside /dev/shm.
+	IsDiskFull bool
 
 	kernel    *Kernel
 	isDown    bool
@@ -98,14 +100,19 @@ func (m *Machine) ListProcesses() []*Process { return slices.Clone(m.processes) 
 
 // SetClockRate sets the rate of CLOCK_MONOTONIC_RAW and CLOCK_BOOTTIME, relative to the true time.
 func (m *Machine) SetClockRate(rate float64) {
-	m.clockBase, m.clockBaseTime, m.clockRate = m.readRawClock(), GetTime(), rate
+	m.clockBase, m.clockBaseTime, m.clockRate = m.readRawClock(), max(GetTime(), m.clockBaseTime), rate
+}
+
+// StopClocks keeps the clocks of SetClockRate from advancing for duration.
+func (m *Machine) StopClocks(duration time.Duration) {
+	m.clockBase, m.clockBaseTime = m.readRawClock(), GetTime()+duration
 }
 
 // StepWallClock adds step to CLOCK_REALTIME.
 func (m *Machine) StepWallClock(step time.Duration) { m.wallOffset += int64(step) }
 
 func (m *Machine) readRawClock() time.Duration {
-	return m.clockBase + time.Duration(float64(GetTime()-m.clockBaseTime)*m.clockRate)
+	return m.clockBase + time.Duration(float64(max(GetTime()-m.clockBaseTime, 0))*m.clockRate)
 }
 
 func (m *Machine) readWallClock() int64 { return wallBase + m.wallOffset + int64(GetTime()) }
