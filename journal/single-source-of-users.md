@@ -32,9 +32,21 @@ Comparing revisions alone was a wrong first guess. Supervisors pass on only the 
 
 ## What it costs
 
+Sixteen shards of five with TLS and the default timing, without data, on one host with a load average of 54 to 75. The builds alternated. Times are seconds, one for each run.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| First write after a restart of all machines | 0.58, 0.51, 0.48 | 0.49, 0.50, 0.44 |
+| First login at a node that restarts beside two paused machines | 1.27, 1.27, 1.21 | 1.27, 1.25, 1.27 |
+| The same at its gateway | 1.34, 1.35, 1.27 | 1.33, 1.33, 1.33 |
+| `init` | 1.05, 0.97, 0.96 | 1.59, 1.59, 1.05 |
+| `status`, which now signs a certificate for each connection | 0.12, 0.14, 0.10 | 0.17, 0.12, 0.10 |
+
 - A machine that reaches no shard's majority after its start answers 503 on `/metrics`. The health checks need no user.
 - A gateway without a supervisor asks one node a second, instead of also all machines every 5 s.
-- During an upgrade, a peer of 0.5.0 counts as agreeing.
+- During an upgrade, a peer of 0.5.0 counts as agreeing. A node refuses to start if its machine's file has changes that a document of 0.5.0 lacks.
+
+`TestMachineWithoutEvidenceOfItsRollbackReadmitsNoUser` logs in continuously while a machine returns with intact nodes and an earlier document. It detects the planted defects `users-confirmed-alone` and `later-users-ignored`.
 
 ## What remains
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/slotlink"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -37,6 +38,9 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			if cache := configuration.GetInheritedCache(); err == nil {
 				options.DocumentCache, options.IsDocumentConfirmed = cache, configuration.IsInheritedCacheConfirmed()
 				cluster, options.Document, err = supervisor.LoadMachineCluster(base, cache, membersFile)
+			}
+			if err == nil && cluster.IsSecured() {
+				err = options.Document.CheckInstalledUsers(adminapi.GetSecurityDirectory(cluster))
 			}
 			if err != nil {
 				return err

@@ -15,3 +15,5 @@ A current file ends that state without a restart. So does any document, because 
 A machine that discards its document while it runs is checked only at its next start.
 
 **Tests.** `TestMachinesThatHaveAllLostTheConfigurationRefuseAnOutdatedUsersFile`, `TestKnownIssueResetMachinesThatHaveAllLostTheConfigurationAdmitARemovedUser`, `TestKnownIssueStatusSucceedsWithARevokedSecretAfterTheLossOfTheConfiguration`.
+
+**Closed** by [one source of users](../single-source-of-users.md), which replaced this fix and the tests of its open part.

@@ -17,3 +17,5 @@ If every volume was restored, `recover` ends the wait, because it uses the admin
 **Open.** An unmarked snapshot leaves no evidence if the identity directory is part of it, or with `--identity-dir=none`. Its nodes then admit the snapshot's users: `TestKnownIssueUnmarkedSnapshotWithoutAnIdentityDirectoryAdmitsARemovedUser`.
 Its files equal those of an intact machine, so only a rule for every start can help. That was built, and refused the removed user. It was dropped, because it trades this for an outage of intact machines:
 one that a majority needed beside a paused machine admitted its first write after 13.2 s instead of 11.2 s (3 runs each, three machines, default timing), and a lone one answered 503 on `/metrics`. Every start would also depend on the admin ports.
+
+**Closed** by [one source of users](../single-source-of-users.md), which replaced this fix and the tests of its open part.

@@ -75,3 +75,19 @@ func TestRollingUpgradeKeepsTheUsersInEffect(t *testing.T) {
 	c.requireRestartableGroup(firstMachines...)
 	c.waitForReply("OK", addresses[0], "payments", "SET", "card", "1")
 }
+
+func TestUpgradedMachineRefusesToUndoAnOfflineRemoval(t *testing.T) {
+	c, runReleased := startReleasedCluster(t, "--tls")
+	runReleased("user", "add", "former", "read-write")
+	runReleased("user", "remove", "former", "--offline")
+	c.copyFile("operator/security/users.toml", "first/security/users.toml")
+	c.waitForReply("WRONGPASS", c.getClient().GetCluster().GetMachineNodes("m1")[0].GetClientAddress(), "former", "PING") // The node has reloaded the file.
+	c.stopMachines("m3")
+	actual := testcluster.RequireFailure(t, "machine", "--config", c.getPath("first/cluster.toml"), "--name=m3", "--data-dir", c.getPath("m3"))
+	require.Contains(t, actual, "has changes that the configuration group lacks")
+
+	runReleased("user", "add", "payments", "read-write")
+	c.startMachines("m3")
+	c.waitForReply("PONG", c.getGatewayAddress("m3"), "payments", "PING")
+	require.Contains(t, c.sendCommand(c.getGatewayAddress("m3"), "former", "PING"), "WRONGPASS")
+}

@@ -1,6 +1,10 @@
 package configuration
 
-import "github.com/bellhaven-pay/leasekv/internal/cluster/security"
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+)
 
 // ParseUsers returns nil if d is nil or has no users.
 func (d *Document) ParseUsers() *security.Users {
@@ -29,4 +33,21 @@ func (d *Document) KeepWithdrawals(previous *Document) *Document {
 		}
 	}
 	return result
+}
+
+// UsersUpgradeAdvice is the step that stores the users of the machines' files before an upgrade.
+const UsersUpgradeAdvice = "with release 0.5.0 and the current users.toml, run leasekv adopt, and then leasekv user set-role NAME admin for an admin"
+
+// CheckInstalledUsers returns an error if d may be of release 0.5.0, which would enforce the users file of directory instead of
+// the users of d. Replacing them silently could undo a removal. d may be nil.
+func (d *Document) CheckInstalledUsers(directory security.Directory) error {
+	if d == nil || d.AreSettingsAdopted {
+		return nil
+	}
+	installed, _ := directory.ReadUsers() // This release needs no file.
+	stored := d.ParseUsers()
+	if installed == nil || installed.HasEqualAccess(stored) || stored.GetRevision() > 0 && stored.GetRevision() >= installed.GetRevision() {
+		return nil
+	}
+	return fmt.Errorf("%s has changes that the configuration group lacks, and this release ignores that file: %s; or delete the file to give them up", directory.GetUsersFile(), UsersUpgradeAdvice)
 }

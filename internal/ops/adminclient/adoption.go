@@ -113,8 +113,7 @@ func (c *Client) CheckUpgrade(ctx context.Context) error {
 		case err != nil:
 			return err
 		case status.Security != nil && status.Security.Users != digest && status.Configuration.HasCache:
-			return errors.New("it admits the users of its users.toml, but this release admits only those of the configuration group: " +
-				"with release 0.5.0 and the current users.toml, run leasekv adopt, and then leasekv user set-role NAME admin for an admin")
+			return errors.New("it admits the users of its users.toml, but this release admits only those of the configuration group: " + configuration.UsersUpgradeAdvice)
 		}
 		return nil
 	})
