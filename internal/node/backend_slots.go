@@ -60,15 +60,21 @@ func (b slotBackend) ProposeMoveSteps(ctx context.Context, steps []kv.MoveStep, 
 			}
 			done(result, errors.Join(err, reportErr))
 		}
-		for index, step := range steps {
-			onResult := complete
-			if index < len(steps)-1 {
-				onResult = func(bool, error) {} // A chunk is applied only after its predecessor.
+		// Results arrive in the order of the proposals. Admission may accept only the first steps.
+		pendingCount, isWhole := 0, true
+		onResult := func(isApplied bool, err error) {
+			if pendingCount--; pendingCount == 0 {
+				complete(isApplied && isWhole, err)
 			}
+		}
+		for _, step := range steps {
 			if err := b.node.replica.ProposeMoveStep(step, mover.ComputeImportLimit(b.GetView().MemoryLimit), onResult); err != nil {
-				complete(false, err)
+				if isWhole = false; pendingCount == 0 {
+					complete(false, err)
+				}
 				return
 			}
+			pendingCount++
 		}
 	})
 }

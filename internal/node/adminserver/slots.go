@@ -16,7 +16,7 @@ type SlotBackend interface {
 	GetSlotReport(ctx context.Context) (adminapi.SlotReport, error)
 	// ConfirmSlotReport is GetSlotReport after a quorum read, if the node leads.
 	ConfirmSlotReport(ctx context.Context) (adminapi.SlotReport, error)
-	// ProposeMoveSteps returns the result of the last step, or of the first that cannot be proposed.
+	// ProposeMoveSteps proposes as many of steps as are admitted. The result is applied only if the last one is.
 	// It refuses, with mustBePlanned, a step that no running move or plan needs.
 	ProposeMoveSteps(ctx context.Context, steps []kv.MoveStep, mustBePlanned bool) (adminapi.StepResult, error)
 	RunMove(ctx context.Context, request adminapi.MoveRequest) (adminapi.MoveProgress, error)

@@ -120,8 +120,10 @@ func (s meteredShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) 
 }
 
 func (s meteredShard) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
-	if isApplied, err = s.Link.ProposeChunks(steps); isApplied {
-		for _, step := range steps {
+	isApplied, err = s.Link.ProposeChunks(steps)
+	report, _ := s.GetLastReport()
+	for _, step := range steps {
+		if isApplied || err == nil && step.Number < report.Move.ChunkCount {
 			s.move.copiedSize += int64(len(step.Data))
 		}
 	}

@@ -12,7 +12,7 @@ const (
 	// MaxChunkCount bounds the steps of one Shard.ProposeChunks.
 	MaxChunkCount = 32
 	// A round that takes longer than maxRoundTrip halves the next, because the size of that round may be the cause.
-	maxRoundTrip = time.Second
+	maxRoundTrip = 2 * time.Second
 )
 
 // pacer halves the rate of a move after each round that finds the clients' latency too high, and otherwise raises it by
