@@ -77,8 +77,9 @@ func TestTimestampsIncreaseAcrossStepsOfAllClocks(t *testing.T) {
 	}
 }
 
+// measureSequencedTimestampError returns by how much the timestamp is ahead of the true time after an entry that is stamped a year ahead.
 // The machine service stamps an entry with its own reading of the wall clock, which may have stepped since the leader's last.
-func TestStateLimitsTheWallTimeOfASequencedEntry(t *testing.T) {
+func measureSequencedTimestampError(t *testing.T) time.Duration {
 	shard := startTimestampedShard(t, make([]time.Duration, 3))
 	leader := shard[0]
 	measureTimestampError(t, shard)
@@ -86,7 +87,13 @@ func TestStateLimitsTheWallTimeOfASequencedEntry(t *testing.T) {
 	_, err := leader.core.ProposeEntry(leader.Now(), kv.AppendWallTime(nil, wallTime+kv.WallTime(testYear.Milliseconds())))
 	require.NoError(t, err)
 	runShard(shard, time.Second)
-	require.InDelta(t, int64(wallTime)+500, leader.state.GetTimestamp().GetMilliseconds(), 500)
+	return time.Duration(leader.state.GetTimestamp().GetMilliseconds()-int64(wallTime)) * time.Millisecond
+}
+
+func TestStateLimitsTheWallTimeOfASequencedEntry(t *testing.T) {
+	actual := measureSequencedTimestampError(t)
+	require.GreaterOrEqual(t, actual, time.Duration(0))
+	require.LessOrEqual(t, actual, time.Second)
 }
 
 func TestIdleLeaderCommitsAnEntryOnlyWhenAReaderAsks(t *testing.T) {
