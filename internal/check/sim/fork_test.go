@@ -22,7 +22,9 @@ const forkSeedCount = 30
 type fork struct {
 	*divergence
 	// pausesServices stalls the services of the holders after the erased write.
-	pausesServices  bool
+	pausesServices bool
+	// killsServices ends those services with their nodes. Otherwise they store the commit after service.CommitRecordDelay.
+	killsServices   bool
 	holders, forked []*node
 	erasedIndex     raft.Index
 	// earlierWriteCount is the number of further writes that eraseLastWrite erases.
@@ -42,7 +44,8 @@ var forkScenarios = map[string]forkScenario{
 	"batch report of a lagging peer":    {3, (*fork).reportErasedBatch, []string{"batch-report-ignored", "report-omits-shared-log"}},
 	"rollback of all other voters":      {5, (*fork).meetRolledBackMajority, []string{"fork-keeps-serving"}},
 	"fork from an uncommitted entry":    {3, (*fork).meetForkOfLongerLog, []string{"uncommitted-tail-trusted"}},
-	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit", "service-commit-unrecorded"}},
+	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit"}},
+	"holders and their services killed": {5, func(f *fork) { f.killsServices = true; f.meetRestartedHolders(exitKill, 0) }, []string{"service-commit-unrecorded"}},
 	"power loss of idle holders":        {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 400*time.Millisecond) }, []string{"idle-commit-unstored", "service-commit-unstored"}},
 	"power loss after the commit delay": {5, (*fork).meetHoldersAfterCommitDelay, []string{"service-commit-unstored"}},
 	"immediate power loss of holders":   {5, (*fork).meetUncertainHolders, []string{"truncation-unsaved"}},
@@ -215,6 +218,9 @@ func (f *fork) restartHoldersIntoFork(kind exitKind, delay time.Duration) {
 		f.runFor(delay)
 		for _, holder := range f.holders {
 			holder.endProcess(kind, never)
+			if s := holder.getService(); s != nil && f.killsServices {
+				s.killProcess(time.Millisecond)
+			}
 		}
 	})
 	f.healLinks()
