@@ -1,8 +1,13 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
 	"strconv"
 	"testing"
 
@@ -80,19 +85,34 @@ func TestTunnelLeadsOnlyAWriterToThePortsOfTheCluster(t *testing.T) {
 	testcluster.RequireSuccess(t, "user", "add", "reader", "read-only", "--data-dir", string(cluster.Directory))
 	node, g := cluster.WaitForLeader(0), newSecuredGateway(t, cluster)
 	g.address, _ = cluster.Topology.FindGatewayAddress(node.Machine)
-	command := "CLIENT TUNNEL " + node.GetClientAddress()
 
-	g.dialGateway().runScript(command + " => NOAUTH...")
-	g.dialAdmin().runScript("CLIENT TUNNEL " + node.GetAdminAddress() + " => ERR address...")
-	g.dialAdmin().runScript(command + " => ERR CLIENT TUNNEL must be the only...\nPING => PONG")
+	g.dialGateway().runScript("CLIENT TUNNEL => NOAUTH...")
+	g.dialAdmin().runScript("CLIENT TUNNEL => ERR CLIENT TUNNEL must be the only...\nPING => PONG")
 	files, reader := adminapi.GetSecurityDirectory(cluster.Topology), g.dialGateway()
 	login, err := credentials.NewFileSource(files.GetAuthorityFile(), "reader", files.GetSecretFile("reader"))()
 	require.NoError(t, err)
-	reader.runScript("AUTH reader " + login.Secret + " => OK\n" + command + " => NOPERM...")
+	reader.runScript("AUTH reader " + login.Secret + " => OK\nCLIENT TUNNEL => NOPERM...")
 
-	tunnel := g.dialAdmin()
-	tunnel.runScript(command + " => OK")
-	tunnel.Conn = tls.Client(tunnel.Conn, g.admin.ConfigureTLS(node.GetClientAddress()))
+	session := g.dialAdmin()
+	session.runScript("CLIENT TUNNEL => OK")
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) { return struct{ net.Conn }{session.Conn}, nil }}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	connect := func(address string) (status int, tunnel net.Conn) {
+		tunnel, inner := net.Pipe()
+		t.Cleanup(func() { tunnel.Close() })
+		response, err := transport.RoundTrip(&http.Request{Method: http.MethodConnect, URL: &url.URL{Scheme: "http", Host: g.address}, Host: address, Header: http.Header{}, Body: inner})
+		require.NoError(t, err)
+		go func() {
+			defer response.Body.Close()
+			_, _ = io.Copy(inner, response.Body)
+		}()
+		return response.StatusCode, tunnel
+	}
+	status, _ := connect(node.GetAdminAddress())
+	require.Equal(t, http.StatusForbidden, status)
+	status, socket := connect(node.GetClientAddress())
+	require.Equal(t, http.StatusOK, status)
+	tunnel := &connection{Conn: tls.Client(socket, g.admin.ConfigureTLS(node.GetClientAddress())), t: t}
 	tunnel.runScript("GET a => NOAUTH...")
-	tunnel.runScript("AUTH admin " + g.admin.Secret + " => OK\nSET a 1 => OK\n" + command + " => ERR CLIENT TUNNEL needs a connection to a gateway")
+	tunnel.runScript("AUTH admin " + g.admin.Secret + " => OK\nSET a 1 => OK\nCLIENT TUNNEL => ERR CLIENT TUNNEL needs a connection to a gateway")
 }

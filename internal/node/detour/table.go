@@ -7,9 +7,13 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
+	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -24,12 +28,16 @@ const (
 	attemptDelay = 100 * time.Millisecond
 	// minDirectWait is the time for which a direct dial is preferred to an open tunnel.
 	minDirectWait = 3 * attemptDelay
-	// dialTimeout bounds the search for a relay, and the opening of a tunnel.
+	// dialTimeout bounds the search for a relay, and its dial of a target.
 	dialTimeout = time.Second
 	// checkInterval separates the checks of one address.
 	checkInterval = 500 * time.Millisecond
 	// The delay after a search that has found no relay to a host doubles from checkInterval up to maxSearchDelay.
 	maxSearchDelay = 8 * time.Second
+	// maxGatewayCount bounds the known gateways that one search tries.
+	maxGatewayCount = 4
+	// returnInterval separates the returns of two addresses to their direct paths, each of which replaces connections.
+	returnInterval = 100 * time.Millisecond
 )
 
 // Options configure a Table.
@@ -43,16 +51,23 @@ type Options struct {
 
 // Table holds the relay of each address that has no direct path. It is safe for concurrent use.
 type Table struct {
-	ctx     context.Context
-	options Options
+	ctx       context.Context
+	options   Options
+	transport *http.Transport
+	// canRelay is testRelay, except in tests.
+	canRelay func(ctx context.Context, relay, address string) bool
 	// relays is replaced, and never changed.
 	relays atomic.Pointer[map[string]string]
 
 	mutex sync.Mutex // guards the following fields, and the replacement of relays
 	// checks are running, or have ended within checkInterval.
-	checks map[check]bool
-	hosts  map[string]*hostSearch
+	checks         map[check]bool
+	hosts          map[string]*hostSearch
+	nextReturnTime time.Time
 }
+
+// Candidates lead to relays. Nodes are asked for their gateways only if none of Gateways has answered.
+type Candidates struct{ Gateways, Nodes []string }
 
 type check struct {
 	address    string
@@ -70,6 +85,8 @@ type hostSearch struct {
 // NewTable returns a Table without relays, whose checks end with ctx.
 func NewTable(ctx context.Context, options Options) *Table {
 	t := &Table{ctx: ctx, options: options, checks: map[check]bool{}, hosts: map[string]*hostSearch{}}
+	t.transport, t.canRelay = t.newTransport(), t.testRelay
+	context.AfterFunc(ctx, t.transport.CloseIdleConnections)
 	t.relays.Store(&map[string]string{})
 	return t
 }
@@ -78,21 +95,21 @@ func NewTable(ctx context.Context, options Options) *Table {
 func (t *Table) GetRelay(address string) string { return (*t.relays.Load())[address] }
 
 // CheckAddress begins to test the direct path to address, unless it has just done so. If that fails, it looks for a
-// relay on the machines of listNodes, unless that is nil. It calls listNodes before it returns.
-func (t *Table) CheckAddress(address string, listNodes func() []string) {
+// relay among listCandidates, unless that is nil. It calls listCandidates before it returns.
+func (t *Table) CheckAddress(address string, listCandidates func() Candidates) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	key := check{address, listNodes != nil}
+	key := check{address, listCandidates != nil}
 	if t.checks[key] {
 		return
 	}
 	t.checks[key] = true
-	var nodes []string
+	var candidates Candidates
 	if key.needsRelay {
-		nodes = listNodes()
+		candidates = listCandidates()
 	}
 	go func() {
-		t.runCheck(key, nodes)
+		t.runCheck(key, candidates)
 		clock.SleepUntilDone(t.ctx, checkInterval)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -101,7 +118,7 @@ func (t *Table) CheckAddress(address string, listNodes func() []string) {
 }
 
 // runCheck relies on the kernel, which accepts or refuses a connection also for a process that is paused or dead.
-func (t *Table) runCheck(key check, nodes []string) {
+func (t *Table) runCheck(key check, candidates Candidates) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	var isReachable atomic.Bool
@@ -120,15 +137,25 @@ func (t *Table) runCheck(key check, nodes []string) {
 	if clock.SleepUntilDone(ctx, attemptDelay) {
 		go dialDirect() // The kernel would repeat a lost SYN only after a second.
 		if key.needsRelay && !defect.GatewayNeverDetours {
-			relay = t.findRelay(ctx, key.address, nodes)
+			relay = t.findRelay(ctx, key.address, candidates)
 		}
 		clock.SleepUntilDone(ctx, max(time.Until(endTime), attemptDelay))
 	}
-	if isReachable.Load() {
+	if isReachable.Load() && t.GetRelay(key.address) != "" && t.admitReturn() {
 		t.setRelay(key.address, "")
-	} else if relay != "" {
+	} else if !isReachable.Load() && relay != "" {
 		t.setRelay(key.address, relay)
 	}
+}
+
+func (t *Table) admitReturn() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Now().Before(t.nextReturnTime) {
+		return false
+	}
+	t.nextReturnTime = time.Now().Add(returnInterval)
+	return true
 }
 
 func (t *Table) setRelay(address, relay string) {
@@ -162,7 +189,7 @@ func (t *Table) findHostSearch(address string) *hostSearch {
 }
 
 // findRelay returns a gateway that has reached the host of address, or "".
-func (t *Table) findRelay(ctx context.Context, address string, nodes []string) string {
+func (t *Table) findRelay(ctx context.Context, address string, candidates Candidates) string {
 	search := t.findHostSearch(address)
 	search.mutex.Lock()
 	defer search.mutex.Unlock()
@@ -171,30 +198,31 @@ func (t *Table) findRelay(ctx context.Context, address string, nodes []string) s
 	}
 	searchContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	found, nodeDelay := make(chan string, len(nodes)+1), time.Duration(0)
-	tryRelay := func(relay string) {
-		tunnel, err := t.openTunnel(searchContext, relay, address)
-		if err == nil {
-			tunnel.Close()
+	gateways := slices.DeleteFunc(candidates.Gateways, func(gateway string) bool { return gateway == address })
+	rand.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
+	found, delay := make(chan string, 1+maxGatewayCount+len(candidates.Nodes)), time.Duration(0)
+	// startAttempts tries its candidates together, attemptDelay after the previous ones.
+	startAttempts := func(candidates []string, findGateway func(ctx context.Context, candidate string) (string, error)) {
+		for _, candidate := range candidates {
+			go func(delay time.Duration) {
+				if candidate == address || !clock.SleepUntilDone(searchContext, delay) {
+					return
+				}
+				if relay, err := findGateway(searchContext, candidate); err == nil && t.canRelay(searchContext, relay, address) {
+					found <- relay
+				}
+			}(delay)
 		}
-		if hasReachedHost(err) {
-			found <- relay
+		if len(candidates) > 0 {
+			delay += attemptDelay
 		}
 	}
+	keepAddress := func(_ context.Context, gateway string) (string, error) { return gateway, nil }
 	if search.lastRelay != "" {
-		nodeDelay = attemptDelay
-		go tryRelay(search.lastRelay)
+		startAttempts([]string{search.lastRelay}, keepAddress)
 	}
-	for _, node := range nodes {
-		go func() {
-			if node == address || !clock.SleepUntilDone(searchContext, nodeDelay) {
-				return
-			}
-			if relay, err := t.fetchGatewayAddress(searchContext, node); err == nil {
-				tryRelay(relay)
-			}
-		}()
-	}
+	startAttempts(gateways[:min(len(gateways), maxGatewayCount)], keepAddress)
+	startAttempts(candidates.Nodes, t.fetchGatewayAddress)
 	select {
 	case search.lastRelay = <-found:
 		search.delay = 0
@@ -206,4 +234,12 @@ func (t *Table) findRelay(ctx context.Context, address string, nodes []string) s
 		search.nextTime = time.Now().Add(search.delay)
 	}
 	return ""
+}
+
+func (t *Table) testRelay(ctx context.Context, relay, address string) bool {
+	fd, err := t.openTunnel(ctx, relay, address)
+	if err == nil {
+		_ = syscall.Close(fd) // It fails only for an invalid descriptor.
+	}
+	return hasReachedHost(err)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
@@ -47,37 +48,29 @@ func (n *fakeNetwork) dialDirect(ctx context.Context, address string) (net.Conn,
 		return nil, syscall.ECONNREFUSED
 	}
 	client, server := net.Pipe()
-	go n.answerCommand(server, address)
+	go answerInfo(server)
 	return client, nil
 }
 
-func (n *fakeNetwork) answerCommand(server net.Conn, address string) {
+func answerInfo(server net.Conn) {
 	defer server.Close()
-	input, reply := make([]byte, 100), resp.AppendBulk(nil, "gateway_port:9")
-	size, _ := server.Read(input)
-	n.update(func() {
-		switch command := string(input[:size]); {
-		case !strings.Contains(command, "TUNNEL"):
-			return
-		case !n.relays[address]:
-			reply = resp.AppendError(nil, "ERR timeout")
-		case strings.Contains(command, deadNode):
-			reply = resp.AppendError(nil, refusedCode)
-		default:
-			reply = resp.AppendSimpleString(nil, "OK")
-		}
-		n.tunnelCount++
-	})
-	_, _ = server.Write(reply)
+	_, _ = server.Read(make([]byte, 100))
+	_, _ = server.Write(resp.AppendBulk(nil, "gateway_port:9"))
+}
+
+func (n *fakeNetwork) canRelay(_ context.Context, relay, _ string) (canRelay bool) {
+	n.update(func() { n.tunnelCount, canRelay = n.tunnelCount+1, n.relays[relay] })
+	return canRelay
 }
 
 // runWithTable gives test a function that checks an address as a gateway does for a silent connection, and returns its relay.
 func runWithTable(t *testing.T, network *fakeNetwork, test func(table *Table, checkFor func(string, time.Duration) string)) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable(t.Context(), Options{DialDirect: network.dialDirect, Logger: slog.New(slog.DiscardHandler)})
+		table.canRelay = network.canRelay
 		test(table, func(address string, duration time.Duration) string {
 			for range duration / (50 * time.Millisecond) {
-				table.CheckAddress(address, func() []string { return []string{leader, "near:1", "third:1", "fourth:1"} })
+				table.CheckAddress(address, func() Candidates { return Candidates{Nodes: []string{leader, "near:1", "third:1", "fourth:1"}} })
 				time.Sleep(50 * time.Millisecond)
 			}
 			synctest.Wait()
@@ -104,14 +97,45 @@ func TestAddressUsesARelayOnlyWhileItsDirectPathIsDown(t *testing.T) {
 	})
 }
 
-func TestDeadNodeDelaysNoDetourToItsMachine(t *testing.T) {
-	runWithTable(t, &fakeNetwork{isCut: true, relays: map[string]bool{"third:9": true}}, func(table *Table, checkFor func(string, time.Duration) string) {
-		checkFor(deadNode, time.Minute)
-		_, err := table.DialAddress(context.Background(), deadNode)
-		require.ErrorIs(t, err, syscall.ECONNREFUSED)
-		require.Equal(t, "third:9", table.GetRelay(deadNode))
-		require.Equal(t, "third:9", checkFor(leader, minDirectWait))
+func TestAddressesReturnToTheDirectPathOneAtATime(t *testing.T) {
+	network := &fakeNetwork{isCut: true, relays: map[string]bool{"third:9": true}}
+	runWithTable(t, network, func(table *Table, checkFor func(string, time.Duration) string) {
+		require.Equal(t, []string{"third:9", "third:9"}, []string{checkFor(leader, time.Second), checkFor(deadNode, time.Second)})
+		network.update(func() { network.isCut = false })
+		for _, expected := range []string{"third:9", ""} {
+			table.CheckAddress(leader, nil)
+			table.CheckAddress(deadNode, nil)
+			time.Sleep(2 * checkInterval)
+			require.Equal(t, expected, table.GetRelay(leader)+table.GetRelay(deadNode))
+		}
 	})
+}
+
+func TestRelayThatFindsADeadNodeStillCounts(t *testing.T) {
+	cluster := &topology.Cluster{Nodes: []topology.Node{{Host: "far", ClientPort: 2}}}
+	relay := &Relay{DialDirect: new(fakeNetwork).dialDirect, LoadCluster: func() (*topology.Cluster, error) { return cluster, nil }, MaxTunnelCount: 10}
+	table := NewTable(t.Context(), Options{Logger: slog.New(slog.DiscardHandler), DialDirect: func(_ context.Context, address string) (net.Conn, error) {
+		if address != "third:9" {
+			return nil, syscall.ECONNREFUSED
+		}
+		pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK, 0)
+		go func() {
+			command := make([]byte, len(resp.AppendCommand(nil, "CLIENT", "TUNNEL")))
+			for size := -1; size < 0; time.Sleep(time.Millisecond) {
+				size, _ = syscall.Read(pair[1], command)
+			}
+			relay.ServeSession(t.Context(), pair[1], nil)
+		}()
+		return newFileConn(pair[0]), err
+	}})
+	require.True(t, table.testRelay(t.Context(), "third:9", deadNode))
+	require.False(t, table.testRelay(t.Context(), "third:9", "other:1"))
+	for relay, expected := range map[string]string{"third:9": "third:9", "dead:9": ""} {
+		table.setRelay(deadNode, relay)
+		_, err := table.OpenSocket(relay, deadNode)
+		require.Error(t, err)
+		require.Equal(t, expected, table.GetRelay(deadNode))
+	}
 }
 
 func TestSearchesForADeadMachineBackOff(t *testing.T) {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/detour"
@@ -10,7 +12,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// A gateway relays at most one tunnel for tunnelDivisor connections that it could hand over. With TLS, each takes four descriptors.
+// A gateway relays at most one tunnel for tunnelDivisor connections that it could hand over.
 const tunnelDivisor = 8
 
 var (
@@ -32,7 +34,7 @@ type paths struct {
 func newPaths(ctx context.Context, options *Options) *paths {
 	p := &paths{cuts: new(detour.Cuts)}
 	p.detours = detour.NewTable(ctx, detour.Options{DialDirect: p.cuts.DialAddress, GetCredentials: options.GetCredentials, Logger: options.Logger})
-	p.relay = &detour.Relay{DialDirect: p.cuts.DialAddress, LoadCluster: options.LoadCluster, MaxTunnelCount: server.LimitRelayedConnections(DefaultMaxConnections) / tunnelDivisor}
+	p.relay = &detour.Relay{DialDirect: p.cuts.DialAddress, LoadCluster: options.LoadCluster, MaxTunnelCount: int64(server.LimitRelayedConnections(DefaultMaxConnections) / tunnelDivisor)}
 	p.relayContext, p.stopRelaying = context.WithCancel(ctx)
 	return p
 }
@@ -45,10 +47,10 @@ func (b *backend) CheckTunnels() error {
 	return nil
 }
 
-// OpenTunnel implements server.TunnelBackend.
-func (b *backend) OpenTunnel(fd int, earlierReplies []byte, address string) {
+// ServeTunnels implements server.TunnelBackend.
+func (b *backend) ServeTunnels(fd int, earlierReplies []byte) {
 	p := b.options.paths
-	go p.relay.ServeTunnel(p.relayContext, fd, earlierReplies, address)
+	go p.relay.ServeSession(p.relayContext, fd, earlierReplies)
 }
 
 // checkPaths runs every routing.MonitorInterval. It moves each connection and link to the present path of its address.
@@ -63,7 +65,7 @@ func (b *backend) checkPaths() {
 			case !isOnPath:
 				route.Replace()
 			case isSilent:
-				detours.CheckAddress(route.GetAddress(), router.ListMembers)
+				detours.CheckAddress(route.GetAddress(), func() detour.Candidates { return b.listCandidates(router) })
 				b.checkLinkPath(route, router)
 			case relay != "":
 				if detours.CheckAddress(route.GetAddress(), nil); detours.GetRelay(route.GetGatewayAddress()) == "" {
@@ -82,17 +84,23 @@ func (b *backend) checkPaths() {
 	}
 }
 
+// listCandidates includes the shard's members, some of which must reach a leader that has a majority.
+func (b *backend) listCandidates(router *router) detour.Candidates {
+	return detour.Candidates{Gateways: slices.Collect(maps.Keys(b.linkRelays)), Nodes: router.ListMembers()}
+}
+
 // checkLinkPath looks for a detour to the gateway of the machine of route.
 func (b *backend) checkLinkPath(route *routing.Connection[*request], router *router) {
 	if address := route.GetGatewayAddress(); address != "" {
-		b.options.paths.detours.CheckAddress(address, router.ListMembers)
+		b.options.paths.detours.CheckAddress(address, func() detour.Candidates { return b.listCandidates(router) })
 	}
 }
 
 // checkFailedDial looks for a detour if the dial of c has failed at once, as without a route.
 func (c *nodeConnection) checkFailedDial(err error) {
 	if !errors.Is(err, syscall.ECONNREFUSED) {
-		c.shard.backend.options.paths.detours.CheckAddress(c.route.GetAddress(), c.shard.router.ListMembers)
+		b := c.shard.backend
+		b.options.paths.detours.CheckAddress(c.route.GetAddress(), func() detour.Candidates { return b.listCandidates(c.shard.router) })
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 type TunnelBackend interface {
 	// CheckTunnels returns an error if it relays none.
 	CheckTunnels() error
-	// OpenTunnel takes the ownership of fd. It sends earlierReplies and the reply to CLIENT TUNNEL, and must not block.
-	OpenTunnel(fd int, earlierReplies []byte, address string)
+	// ServeTunnels takes the ownership of fd. It sends earlierReplies and the reply to CLIENT TUNNEL, and must not block.
+	ServeTunnels(fd int, earlierReplies []byte)
 }
 
-func runClientTunnel(c *connection, arguments [][]byte) error {
+func runClientTunnel(c *connection, _ [][]byte) error {
 	backend, isSupported := c.server.backend.(TunnelBackend)
 	switch {
 	case !isSupported:
@@ -30,7 +30,6 @@ func runClientTunnel(c *connection, arguments [][]byte) error {
 	if err := backend.CheckTunnels(); err != nil {
 		return err
 	}
-	address := string(arguments[2])
 	c.socket.PauseInput()
 	c.socket.GetLoop().Post(func() { // A socket cannot be detached inside HandleInput.
 		if !c.socket.CanDetach() {
@@ -42,7 +41,7 @@ func runClientTunnel(c *connection, arguments [][]byte) error {
 			c.socket.Close()
 			return
 		}
-		backend.OpenTunnel(fd, earlierReplies, address)
+		backend.ServeTunnels(fd, earlierReplies)
 	})
 	return nil
 }

@@ -179,7 +179,7 @@ func init() {
 			{name: "lease", arity: -3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "timeout", arity: 3, answer: answerClientTimeout},
-			{name: "tunnel", arity: 3, role: roleRead, run: runClientTunnel},
+			{name: "tunnel", arity: 2, role: roleRead, run: runClientTunnel},
 			{name: "incarnation", arity: -2, run: runClientIncarnation},
 			{name: "unordered", arity: 2, answer: answerClientUnordered},
 			{name: "slotreport", arity: 2, answer: answerSlotReport},
