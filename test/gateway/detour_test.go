@@ -100,7 +100,7 @@ func TestTunnelLeadsOnlyAWriterToThePortsOfTheCluster(t *testing.T) {
 	connect := func(address string) (status int, tunnel net.Conn) {
 		tunnel, inner := net.Pipe()
 		t.Cleanup(func() { tunnel.Close() })
-		response, err := transport.RoundTrip(&http.Request{Method: http.MethodConnect, URL: &url.URL{Scheme: "http", Host: g.address}, Host: address, Header: http.Header{}, Body: inner})
+		response, err := transport.RoundTrip(&http.Request{Method: http.MethodConnect, URL: &url.URL{Scheme: "http", Host: g.address}, Host: address, Header: http.Header{}, Body: inner}) //nolint:bodyclose // The copy closes it.
 		require.NoError(t, err)
 		go func() {
 			defer response.Body.Close()
