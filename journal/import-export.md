@@ -58,3 +58,17 @@ Six batches now overlap, and keys that begin with a hash tag skip the patterns f
 
 One import of 100 million rows into 64 x 5 nodes on 32 vCPUs was stopped, unfinished, 380 s after the start of the cluster, so it misses the target of 5 minutes or nearly so. That run printed no phases.
 A profile on two CPUs was flat: about 6 µs a row in the importer, and 3 µs on each replica. Each batch waits for its slowest shard, so a large cluster now overlaps up to 32 batches. That gain is unmeasured.
+
+## Numbered writes, prefetching and fewer syncs
+
+A million rows went into 8 x 3 nodes on tmpfs, in three alternating runs at load averages above 200 on 32 CPUs. The figures are seconds.
+
+| Build | Servers' CPU | Importer's CPU | Wall time |
+|---|---|---|---|
+| 0.5.0, with `SET NX` | 17.8, 18.4, 21.4 | 17.1, 17.6, 18.0 | 9.4, 9.8, 17.8 |
+| [`IMPORTKEY`](bugs/import-recreates-deleted-keys.md), with the other changes since 0.5.0 | 26.5, 26.6, 35.6 | 19.2, 17.7, 19.3 | 10.5, 12.9, 22.3 |
+| And rows split on another goroutine | 27.2, 29.2, 31.8 | 19.9, 17.9, 18.3 | 9.0, 15.8, 18.5 |
+| And one write of the state file for each batch instead of two, on a later tree | 29.8, 34.6, 29.4 | 21.0, 20.1, 17.7 | 10.9, 23.2, 16.6 |
+
+The servers need about half as much CPU time again. By reading, each row also rewrites its slot's record of sequence numbers, and adds that to the feed.
+The last two changes save no CPU time, and a saturated host cannot show whether they shorten the wall time, so their gain is unmeasured.

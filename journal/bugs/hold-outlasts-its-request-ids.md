@@ -20,3 +20,4 @@ A record with an expiry time is therefore finished, except for the totals of a l
 **Cost.** An ordinary hold with one capture is unchanged. A capture or void in a list also stores two IDs, and is written a second time when its hold ends.
 
 **Tests.** `TestEveryChangeOfAHoldIsRememberedAsLongAsTheHold`, `TestLaterCaptureDoesNotMakeAHoldOutlastAnEarlierOne`, `TestLongListSurvivesADelayedMoveAndExpiresInBoundedSteps`, and the simulator's planted defect `settlement-outlived-by-hold`.
+On real processes, 900 changes of 200 holds were repeated after a resize, once a debit of the same age was forgotten. All returned their first replies, and did so again after a restore from a backup and from the archive.

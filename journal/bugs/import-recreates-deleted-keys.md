@@ -35,6 +35,7 @@ Each run now draws an ID, and numbers its writes to each slot. `IMPORTKEY` execu
 
 The record holds ranges, not only the highest number, because up to 32 batches are in flight and are resent in any order. One command for each batch and slot was rejected: a batch has 1.6 keys in a slot that it touches, so that saves little, and a slot with large values would need splitting.
 The numbers do not decide the uncertain rows of a killed run, because `SCAN` returns another order the next time.
+On real processes, 400,000 rows were imported during a resize and 7 to 12 kills of leaders, while a client kept deleting 3,961 of the keys. Release 0.5.0 recreated 6 in one run, and the fix none in two. [The cost](../import-export.md#numbered-writes-prefetching-and-fewer-syncs) is CPU time on the servers.
 
 **Open.** A state file of 0.4.0 is ignored if the cluster has no key of a restarted Redis, or of a CSV file whose import had recorded no batch.
 The files and the keys are then those of a first import from another source, which must succeed.
