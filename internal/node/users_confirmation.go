@@ -105,8 +105,10 @@ func (c *usersConfirmer) receiveStatement(peer raft.NodeID, payload []byte) erro
 	if err != nil || c.node.security == nil {
 		return err
 	}
-	if c.statements[peer], c.checkedView = stated, nil; c.node.options.DocumentCache == "" && stated.revision != (configuration.Revision{}) {
-		c.node.documents.publishUsers() // The cluster has a group, so the users file of a node without a supervisor may be outdated.
+	c.statements[peer], c.checkedView = stated, nil
+	// A node without a supervisor keeps its users file in a cluster with a group only while that equals the document's users.
+	if n := c.node; n.options.DocumentCache == "" && stated.revision != (configuration.Revision{}) && stated.usersHash != raft.ComputeHistoryID(n.security.GetState().Users.Format()) {
+		n.documents.publishUsers()
 	}
 	return nil
 }
