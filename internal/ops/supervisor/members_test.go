@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -36,6 +37,7 @@ func TestPollsDoNotStayWithAnEmptyNode(t *testing.T) {
 		cluster.Nodes[index].AdminPort = server.Listener.Addr().(*net.TCPAddr).Port
 	}
 	nodes := &nodeSet{
+		group:         new(errgroup.Group),
 		supervisor:    &supervisor{Options: Options{Logger: slog.Default()}, client: adminclient.NewClient(cluster), machineName: cluster.Nodes[0].Machine},
 		stopFunctions: map[raft.NodeID]context.CancelFunc{cluster.Nodes[0].ID: func() {}},
 	}
