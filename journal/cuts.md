@@ -22,6 +22,18 @@ The feeds are read through the admin ports, so a backup needs no further address
 `TestEveryLiveExportIsACut` took 100 exports under that load while slots moved. On 0.5.0 none was a cut, and now all are (57 moves).
 Three planted defects are each caught by `TestEveryDefectIsDetectedInCuts`: no replay, a replay beyond the cut, and no records from a slot's later owner.
 
+## Speed
+
+`benchmarks/growth.py copy --shards 4` under load, on 32 cores. The target for the export is 15 s.
+
+| Build | Export, seconds | Backup, seconds |
+|---|---|---|
+| 0.5.0, from an earlier measurement | 134 | |
+| Rows formatted and verified in parallel, each copy loaded for the replay | 29.0, 27.1 (4,869 MiB) | 20.2, 19.3 |
+
+Those two runs had 31.2 million keys, but only 23.2 million of the 26.8 million writes that fill the request IDs succeeded.
+Loading only the changed keys, and syncing the file while further rows are formatted, came later. Their gain at that size is not measured.
+
 ## The archive
 
 The archiver dated each record by the leader's clock, clamped into the interval between two of its own reads. Those intervals differ between shards, so a time was no cut whenever the clocks differed. Records now keep their timestamps, and a segment is complete up to the shard's resolved timestamp.
