@@ -37,4 +37,4 @@ One connection sent 375 reads and 125 debits a second to 300 keys of 10 x 5 node
 
 ## Checks
 
-The simulation of a slot's order runs 450 seeds with random timeouts, links and slot moves. With `--gateways`, half of the connections in chaos have a timeout. The planted defect `timeout-keeps-write` sends a write after its `TRYAGAIN`.
+The simulation of a slot's order runs 450 seeds with random timeouts, links and slot moves. With `--gateways`, half of the connections in chaos have a timeout. Chaos and the cluster simulator detect the planted defect `timeout-keeps-write`, which sends a write after its `TRYAGAIN`.

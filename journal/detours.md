@@ -17,8 +17,16 @@ With the link between two of three zones down, every leader kept its majority, s
 
 - **A new dial decides,** not the silence itself. A kernel answers a dial for a paused, overloaded or dead process, so those cause no detour and close no connection.
   The router's own second connection would come only after 5 s for writes.
-- **Relays are the machines of the shard's other members.** A leader with a majority is reachable from some of them, and a gateway beside an application knows no others.
+- **Relays are the gateways that have links, and then the machines of the shard's other members.** A leader with a majority is reachable from some of those.
 - **A dead machine has no relay.** The addresses of one host share their searches, which back off to 8 s, so a failover starts few handshakes.
 - **Tunnels run on goroutines,** because a connection of the event loop has one layer of TLS, and a tunnel needs two. Links take the detour too, so its traffic stays batched.
+
+## Measurements
+
+Two of five machines were cut from two others, with TLS, under the load of pipelining plain clients. On 10 x 5 nodes at 10,000 reads a second, no request failed, and the slowest debit took 0.8 s.
+
+**Wrong guess: a tunnel can have a connection of its own.** On 64 x 5 nodes at peak, 31 to 42% of the debits of 5 s around the cut missed 2 s, in three runs. So did 1 to 9% around the return.
+Each tunnel cost the only relay a TLS handshake, and so did each test of a relay. Tunnels timed out, and were searched for again. Once all were open, two of the runs had a read p99 of 15 ms.
+All tunnels to a relay are now streams of one HTTP/2 connection, and addresses return one at a time.
 
 Plain writes in flight at the cut end `UNCERTAIN`, and so do those in a tunnel whose relay restarts. The Go client takes no detour.
