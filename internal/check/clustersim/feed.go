@@ -48,11 +48,13 @@ func (r *run) checkRecord(entry client.FeedEntry) {
 	}
 	for _, effect := range record.Effects {
 		keySlot := slot.ComputeSlot([]byte(effect.Key))
-		if record.Timestamp < r.slotTimestamps[keySlot] || r.resolvedTimestamp != 0 && record.Timestamp <= r.resolvedTimestamp {
+		// A slot can move to a shard whose feature version has no timestamps yet.
+		lacksTimestamp := record.Timestamp == 0 && r.settings.HasPreviousRelease
+		if record.Timestamp < r.slotTimestamps[keySlot] && !lacksTimestamp || r.resolvedTimestamp != 0 && record.Timestamp <= r.resolvedTimestamp {
 			r.failCheck(CheckCut, "record %s of %s has the timestamp %d, after a record of its slot with %d and the resolved timestamp %d",
 				entry.ID, effect.Key, record.Timestamp, r.slotTimestamps[keySlot], r.resolvedTimestamp)
 		}
-		r.slotTimestamps[keySlot] = record.Timestamp
+		r.slotTimestamps[keySlot] = max(r.slotTimestamps[keySlot], record.Timestamp)
 		if !hasUniqueValues(effect.Key) {
 			continue
 		}
