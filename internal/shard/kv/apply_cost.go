@@ -8,7 +8,7 @@ const (
 	idCost      = 1500 * time.Nanosecond
 	// keyCellCost is that of storing or removing a key, and paymentCellCost that of a node of holds or of a payment.
 	keyCellCost     = 500 * time.Nanosecond
-	paymentCellCost = 1000 * time.Nanosecond
+	paymentCellCost = 2500 * time.Nanosecond
 	// A stored value is copied and hashed at copiedBytesPerNanosecond.
 	copiedBytesPerNanosecond = 2
 )

@@ -162,8 +162,6 @@ func (x *hashIndex) partitionEntries(runner parallel.Runner, entries []indexEntr
 	// positions holds, for each part and segment, first the number of its entries and then the position of the next.
 	positions := make([][]int32, len(parts))
 	runner.RunTasks(len(parts), func(task int) {
-		size := int(x.getMemoryUsage()) / len(parts)
-		x.memory.populateRange(task*size, size)
 		positions[task] = make([]int32, len(x.entryCounts))
 		for _, entry := range parts[task] {
 			positions[task][entry.getHash()>>shift]++

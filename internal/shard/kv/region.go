@@ -51,14 +51,6 @@ func (r *region) growCapacity(size int) {
 	}
 }
 
-// populateRange makes the pages of size bytes from start resident in one system call, which costs less than a fault for
-// each. It changes no byte, so concurrent writers may use it. After a failure, those faults occur as usual.
-func (r *region) populateRange(start, size int) {
-	if size >= releaseSize {
-		_ = unix.Madvise(r.data[start/releaseSize*releaseSize:min(start+size, len(r.data))], unix.MADV_POPULATE_WRITE)
-	}
-}
-
 // shrinkMemory returns the memory after the first size bytes to the kernel. It keeps some slack, so
 // that a size that oscillates causes no system calls.
 func (r *region) shrinkMemory(size int) {

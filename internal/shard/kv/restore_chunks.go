@@ -207,8 +207,7 @@ func (s *State) copyRuns(chunk *scannedChunk) {
 
 func (t *keyTable) copyRun(run *recordRun, chunk *scannedChunk) {
 	records, entries := chunk.records[run.start:run.end], viewEntries(&t.index.deferred)[run.firstEntry:]
-	first, cellSize := records[0].target, cellSizes[run.class]
-	t.cells.arrays[run.class].memory.populateRange(first.getPosition()*cellSize, len(records)*cellSize)
+	first := records[0].target
 	var record keyRecord
 	for index := range records {
 		cell := first + reference(index)
@@ -222,9 +221,6 @@ func (t *requestTable) copyRun(run *recordRun, chunk *scannedChunk) {
 	records, entries := chunk.records[run.start:run.end], viewEntries(&t.index.deferred)[run.firstEntry:]
 	for index := range records {
 		record := &records[index]
-		if start := int(record.target % requestBlockSize); index == 0 || start == 0 {
-			t.blocks[record.target/requestBlockSize].memory.populateRange(start, records[len(records)-1].end-record.start)
-		}
 		entries[index] = t.writeRequest(record.target, chunk.getEncoding(record), record.hash)
 	}
 }
