@@ -99,7 +99,7 @@ def main() -> None:
         "restart": measure_restart, "snapshot": measure_snapshots,
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("steps", nargs="*", choices=steps)
+    parser.add_argument("steps", nargs="+", choices=steps)
     parser.add_argument("--directory", type=Path, help="keeps the filled shard for later runs; needs 10 GB")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
