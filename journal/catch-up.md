@@ -55,3 +55,25 @@ kernel's socket buffers were not measured.
 A lag in entries or bytes means nothing without the write rate, and log time is not real time. So the leader notes the commit
 index and its clock, and notes them again when the follower has synced that index. This overstates a steady lag by up to a
 factor of two, and needs no history. The follower cannot tell deferred entries from lag, so each append carries the leader's result.
+
+## The stored log
+
+At [the target's size](target-size.md), followers that had missed 4 MB received 700 MB, after waiting for the leader to write it. The leader now reads its segments, and the log of up to twice a snapshot in memory is gone. [Restart time](restart-time.md#a-bound-on-the-replay) has the measurements.
+
+| Question | Choice | Reason |
+|---|---|---|
+| Index | The lowest entry index and the end of each segment | A segment has at most 8 MiB. An index belongs to the last segment that begins at or before it |
+| Replaced entries | The reader applies every batch of a segment, and fails if one is missing | A damaged or recycled batch could hide that an entry was replaced. The planted defect `stored-log-keeps-replaced` sends such an entry |
+| Entries that only the shared log has | They stay in memory until a batch of the node's own log records their commit | Otherwise the disk could still hold their predecessors |
+| Obsolete segments | Named in a tagged field of the manifest, and not read at a start | Listing them would add to every restart. Release 0.5.0 deletes them |
+| How many | As many bytes as the snapshot, at most 512 MiB | That is an hour of a shard's peak at 380 bytes a command, and a mix of debits and payments had 58 in large entries. Without the machine service it fills a block of 4 KiB, which leaves 6 minutes |
+| Messages | Ordinary appends | Followers of 0.5.0 need no change |
+
+The simulator found these faults in the first version:
+
+- A follower that held the snapshot's last entry, but had not applied it, was sent that snapshot forever. The leader now tries that position first.
+- A bit flip in a retained segment outlasted a restart, and damaged the segment that recycled the file. Files that a load has not verified are deleted instead.
+- Resending from the last acknowledged index whenever memory had overtaken a follower wasted the spare tenth of a link that was 90% full.
+- A leader whose read of the log stalled did not hand over.
+
+A follower that applies the log is an independent witness, unlike one that copies a snapshot. So it can now settle a difference between the state hashes of two other nodes.

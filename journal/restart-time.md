@@ -154,3 +154,47 @@ No function of the replay now has more than a sixth of its time.
 | Snapshots at 0.5 to 1 times S | Calculated: 12% fewer bytes at a start, for half again as many snapshot writes at all times |
 | Followers that vote first and replay later | Only 64 nodes would replay before reads resume, so it is the largest remaining gain. But the others would then acknowledge writes slowly for half a minute |
 | Replaying while the log is read | The snapshot that counts is known only at the log's end, and a later batch can replace entries |
+
+## A bound on the replay
+
+At [the target's size](target-size.md), replay was 70% of a restart. The weight of 256 bytes for an ID allowed over five million debits in one log, and counted a payment command, which takes four times as long, almost like a debit.
+A restarted node also forgot that its snapshot was overdue, because the count was reset before the pace was computed.
+
+Snapshots now keep an estimate of the replay below 1 s for each 600 MiB of state. We count commands, request IDs and changed cells instead of timing the apply. A timer would include pauses and the cold caches of a node at 390 writes a second, and would read zero in the simulator.
+The weights are fitted to 2.3 us for a debit and about 10 us for a payment command. They are constants, so a slower CPU replays for longer.
+
+`benchmarks/recovery.py`, five nodes on one disk of an idle 32-core host. These are single runs, and show all changes together, those to [catch-up](catch-up.md#the-stored-log) included.
+
+| | 0.5.0 | New | Target |
+|---|---|---|---|
+| Restart after 1.5 million payment commands at 36,000 a second | 24.3 s | 6.4 s; 6.3 s when repeated at once | 5 s; at most 10 |
+| Its leader's user and kernel time, and page faults | 15.9 s, 1.5 s, 420,000 | 4.4 s, 1.7 s, 394,000 | |
+| A follower returns after 26 s | 13.2 s | 2.1 s | |
+| An empty follower | 12.8 s | 3.8 s; 6.7 and 2.7 s after the restart | 3 s |
+| Those payments: read and write p99; the generator's lag was 5 ms | 9.3 ms, 14 ms | **27 ms, 72 ms** | |
+| Written by a node meanwhile | 0.7 GB | **4.8 GB** | |
+| Storing the keys and holds | 75 s, 2.4 GB | 79 s, 8.0 GB | |
+| Storing 6.7 million debits | 51 s, 2.0 GB | 56 s, 5.7 GB | |
+
+**The restart misses 5 s after such a burst.** It is 92 times the shard's peak, and would need a snapshot of 900 MB every 4 s. We first let snapshots try that. A test that stores 61 million keys then ran out of time, on a busy host, so they are limited to 128 MiB of state a second.
+On a disk that was the bottleneck, that limit still gave 13 GB for the keys and holds, because a slower load saw more snapshots. So their jobs also take at most a quarter of the time; the table precedes that rule.
+At peak, the bound of 2 s holds with a snapshot every 17 minutes of debits or 5 minutes of payments (calculated). That is 2 or 7 KB for each command, and up to 6 TB a day on a machine with 22 nodes.
+
+The p99 of the burst is the price. Five nodes wrote 520 MB/s to one disk, and a snapshot that is behind takes steps of up to 1 MiB on the event loop. We have not separated these causes, nor measured the p99 during a paced snapshot at peak on an idle host.
+
+### Restoring on several CPUs
+
+The tables follow each other in the file, so one thread for each would have needed an index of the chunks. Instead, batches of 8 MiB are decoded and hashed in parallel, get their memory in one serial pass over runs of similar records, and are copied in parallel, while the next batch is read. The indexes are partitioned and sorted in parallel too. No format changed.
+
+One snapshot of 762 MB, on a host with a load average of 30 to 130:
+
+| Variant | Seconds | User | Kernel | Page faults |
+|---|---|---|---|---|
+| One thread | 6.4, 5.5 | 3.5, 3.6 | 1.3, 1.0 | 305,000 |
+| **Eight threads** | 1.1 to 1.9 in four runs | 2.6 to 3.7 | 0.9 to 1.2 | 327,000 |
+| The same with `MADV_POPULATE_WRITE` for each run, alternately | 1.3 to 1.8 | 2.8 to 3.2 | 0.8 to 1.5 | 325,000 |
+| Huge pages for all but the keys, with that call; two runs beside it | | 4.1, 3.7 against 3.9, 4.0 | 2.6, 2.0 against 1.3, 1.1 | 181,000 |
+
+Neither way to reduce the faults gained anything, as [before](key-table.md), so both are removed. Huge pages did shorten the replay by 6 to 9%. The CPU time is unchanged, so a machine whose CPUs are all loading gains only from the shorter log: 22 nodes on 8 vCPUs need about 16 s (calculated).
+
+Replay itself is no cheaper. Its profile is flat, and cache misses are about a third. We estimated 10% from prefetching the holds and the further keys of a payment, and only in entries with many commands, which peak load does not produce.

@@ -13,9 +13,10 @@ const (
 	// A snapshot starts at half of the bound, times snapshotter.thresholdFactor, and is paced to be complete at the bound.
 	// One that starts within the last 1/lateStartDivisor, as after a restart, is not paced.
 	lateStartDivisor = 5
-	// Such snapshots cover at most maxStateRate bytes of memory a second. A bulk load exceeds the bound while it lasts,
-	// instead of giving half of its time to snapshots.
-	maxStateRate = 128 << 20
+	// Such snapshots cover at most maxStateRate bytes of memory a second, and their jobs run for at most 1/diskTimeDivisor of
+	// the time. A bulk load exceeds the bound while it lasts, instead of giving half of the CPU or the disk to snapshots.
+	maxStateRate    = 128 << 20
+	diskTimeDivisor = 4
 
 	// These are the costs of the log itself. kv.State.GetApplyCost has those of its commands.
 	replayEntryCost   = time.Microsecond
@@ -41,6 +42,13 @@ func (r *Replica) estimateReplayTime() time.Duration {
 func (r *Replica) isReplayLong() bool {
 	return r.estimateReplayTime() >= time.Duration(float64(r.computeReplayBound()/2)*r.snapshots.thresholdFactor) &&
 		r.now >= r.snapshots.nextReplayTime
+}
+
+// chargeDiskTime postpones the next snapshot for the job of task that has just ended.
+func (r *Replica) chargeDiskTime(task *snapshotTask) {
+	if task.diskTime += r.options.Clock.Now().Raw.Sub(task.stepStart); task.isPaced {
+		r.snapshots.nextReplayTime = max(r.snapshots.nextReplayTime, task.startTime.Add(diskTimeDivisor*task.diskTime))
+	}
 }
 
 // replayPace spreads a snapshot over the replay time that remained at its start.

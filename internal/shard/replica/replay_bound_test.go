@@ -71,3 +71,19 @@ func TestCopiedValuesMakeASnapshotDue(t *testing.T) {
 	}
 	require.Less(t, n.getLogSize(), int64(defaultSnapshotLogSize))
 }
+
+func TestSlowDiskPostponesTheNextSnapshotForTheReplayTime(t *testing.T) {
+	t.Parallel()
+	n := newSnapshottingNode(t)
+	n.jobDuration, n.snapshots.isRequested = 100*time.Millisecond, true
+	startTime := n.time
+	for !n.hasNoSnapshotTask() {
+		runShard(n.shard, n.jobDuration)
+	}
+	duration := n.time.Sub(startTime)
+	runShard(n.shard, duration)
+	n.snapshots.earlierApplyCost = time.Hour
+	require.False(t, n.isReplayLong())
+	n.now = startTime.Add(diskTimeDivisor * duration)
+	require.True(t, n.isReplayLong())
+}

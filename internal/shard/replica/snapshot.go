@@ -85,6 +85,8 @@ type snapshotTask struct {
 	// maxLogSize is the size from which the log may grow only at the pace.
 	maxLogSize int64
 	replayPace replayPace
+	// diskTime is the duration of the jobs so far.
+	diskTime time.Duration
 }
 
 // snapshotFile writes a snapshot chunk by chunk. Its methods block.
@@ -255,6 +257,7 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 			task.writtenSize += int64(len(chunk))
 		}
 		task.chunks = [][]byte{task.chunks[0][:0]}
+		r.chargeDiskTime(task)
 		if !r.checkMemoryFailure(damage) && !r.checkFailure(err) && isLast {
 			r.endSnapshot()
 			state.earlierApplyCost = 0
