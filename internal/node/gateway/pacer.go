@@ -33,11 +33,14 @@ type loadSample struct {
 	requestCount uint64
 }
 
-func (w *worker) updateTickPeriod(scarcity float64) {
+// updateTickPeriod sets none on a reserved CPU, whose spare time nobody could use.
+func (w *worker) updateTickPeriod(scarcity float64, hasReservedCPU bool) {
 	b := w.backend
 	requestCount := b.counters.answeredReads + b.counters.answeredWrites + b.local.linkReadCount
 	period := w.pacer.selectPeriod(loadSample{b.coarseTime, requestCount})
-	if period > 0 {
+	if hasReservedCPU {
+		period = 0
+	} else if period > 0 {
 		period += time.Duration(float64(maxTickPeriod-period) * scarcity)
 	}
 	w.loop.SetTickPeriod(period)

@@ -40,15 +40,11 @@ func (g *gateway) addWorker(bootID string) error {
 	w.backend.sumStatistics = func() statistics { return g.sumStatistics(w) }
 	settings := g.options.Settings
 	settings.Share = server.Share{Index: len(g.workers), Count: g.options.ThreadCount, SumCounters: func() server.Counters { return g.sumStatistics(w).connections }}
-	hasOwnCPU := len(g.workers) < len(g.options.CPUShare.ListLoopCPUs())
+	isPinned := len(g.workers) < len(g.options.CPUShare.ListLoopCPUs())
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)
 	w.repeatTask(routing.MonitorInterval, func() {
 		w.beginTimeoutChecks()
-		if hasOwnCPU && g.threads.areCPUsReserved.Load() {
-			w.updateTickPeriod(0)
-		} else {
-			w.updateTickPeriod(g.cpuLoad.GetScarcity())
-		}
+		w.updateTickPeriod(g.cpuLoad.GetScarcity(), isPinned && g.threads.areCPUsReserved.Load())
 		w.updateLoad(w.pacer.rate)
 		w.linkCount = len(w.backend.local.activeLinks)
 		w.assignedCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
