@@ -31,7 +31,8 @@ A loop without a tick fills its CPU at any of these loads. Leaders that the kern
 | Leaders and the gateway's other threads leave the CPUs of busy loops | The same | From 4.3, 6.5 and 5.8 to 2.3, 4.2 and 2.4 | Kept |
 | | 125,000 debits/s | From 8.8 and 14 to 35 and 248 | So it ends at 2,500 writes a second for each CPU |
 | | Ten times peak on links | From 5.1 to 2,032 | The same |
-| No longer tick on a reserved CPU | 6,000 connections | Read p50 from 0.82 to 0.55 and from 0.84 to 0.62, the same p99, 1.8 cores more | Kept |
+| A tick of 100 us on a reserved CPU, however busy the host is | 6,000 connections | Read p50 from 0.82 to 0.55 and from 0.84 to 0.62, the same p99, 1.8 cores more. The service's tick was fixed at 150 us too | Kept, and then: |
+| No tick there | Go client | From 0.33/1.09 to 0.30/0.98, on the same cores. A second pair had unequal steal | Kept |
 | Loops and services poll instead of sleeping | Go client | From 0.30/0.78 to 0.18/0.56, for 3.5 cores; with a steal of 0.5 or more, no gain | Not kept |
 | Two loops for each machine | Pipelining | From 1.1/2.4 to 0.7/1.9 to 3.3, for 3 cores | Not kept |
 | A loop only for incoming links | Pipelining; 6,000 connections | p50 0.75, and no lower p99; the other two loops saturate | Not kept |
@@ -42,6 +43,30 @@ A loop without a tick fills its CPU at any of these loads. Leaders that the kern
 **Wrong guess: admission leaves the balancer alone.** It bounds the iterations, so the balancer no longer saw an overload, and one loop of each machine took twelve times peak. Reads that wait now count as load.
 
 **Wrong guess: a lower threshold only spreads the load sooner.** With 700 us instead of 1 ms, connections moved away and back 56 to 211 times in a run. Each move stops its connection, and a moved link loses its write channels. The read p99 at peak rose from 2.0 to between 2.2 and 3.5.
+
+## Where the time goes
+
+At peak, from `perf` and each thread's `schedstat`. A cell has the cores that ran, and after the slash the threads that on average waited for a CPU.
+
+| | Go client | Pipelining | 6,000 connections |
+|---|---|---|---|
+| Read p50/p99 | 0.33/1.1 | 1.0/2.0 | 0.84/2.4 |
+| Least time, counted below | 0.1 | 0.2 | 0.2 |
+| Loops | 2.6/0.1 | 4.9/0.0 | 13.0/0.0 |
+| Services | 3.7/0.0 | 3.5/0.3 | 1.7/0.9 |
+| Their disk threads and the Go runtime | 0.8/0.8 | 0.9/0.9 | 0.3/0.6 |
+| Leaders | 1.6/1.7 | 1.9/1.4 | 3.1/4.9 with the followers |
+| Followers | 1.2/0.8 | 1.2/0.9 | |
+| A loop's sends, receives and Go code, in % | | 44, 16, 35 | 53, 10, 29 |
+
+The least time is a send, a wake-up and a receive for each message, which take about 50 us together on these virtual machines: two messages for the Go client, and four otherwise.
+
+- **The typical read** of a pipelining client takes three iterations of 350 us. An iteration makes 24 sends whatever the rate, so it is the loop that computes, and the read that waits.
+- **The slowest 1%** are reads of a key with an unapplied commit, and those behind them. They wait for the confirmation and for a leader, whose wake-up waits 55 us for a CPU on average, and 140 us beside followers.
+- **A debit** takes 1.6 ms through the Go client. It costs 140 us in services, 35 in their disk threads, 65 to 95 in its leader and 50 in followers: more than in 0.5.0, because services now batch only when CPUs are scarce. They then take 65 us.
+  A service spends 36% of its time sending to the other four, and 15% on waking leaders and its disk thread, since each wake-up of an idle vCPU exits to the hypervisor. A leader spends 21% on the apply and 28% on sleeping and waking. No function of ours has 2% of any process.
+
+The sends alone take 7 cores with 6,000 connections, and three loops a machine leave nine CPUs to 320 nodes and five services. Replies and reads that need no leader would remove the tail's cause. That takes an overlay of the table, the request IDs and the holds in the service, and was not built.
 
 ## All loops lag by 300 ms
 

@@ -11,6 +11,8 @@ Commit 700d7af9 holds their last tree, and the next commit reverts it.
 | Fixes of elections with `fast`, of `restart`, of hedged reads after a move, of the probe under access rules, of reused ports, and the alarm for commits of a stalled service | The cache of hash fields; the faster CRC-16 and slot map; prefetching and batched state syncs in `import` |
 | The extended audit, fuzz tests, simulator checks, fixtures of 0.4.0, and corrected documents | `BITCOUNT`; `shard resize` by default, with four moves at a time and paced starts; benchmark scripts and their results; a change that required P5 with `fast` only on an idle host |
 
+Its pacing, wake modes, placement, cache of hash fields, CRC-16 and slot map have since been restored; see [the gateway's scheduling](gateway-scheduling.md).
+
 That tree measured the following at peak, as medians of three runs with 64 x 5 nodes on 32 vCPUs. Its `journal/read-latency.md`, `service-pacing.md` and `write-path-limits.md` have the gain of each change.
 
 | Route | Keys | Read p99, ms | Debit p99, ms | Cores |
