@@ -12,9 +12,9 @@ The simulator of one shard runs `internal/shard` alone. The command server, the 
 | `testing/synctest` | The same interfaces | Not built. It controls time, but neither the order of goroutines nor that of maps |
 | A deterministic Go runtime and a simulated kernel, through `go build -overlay` | One build tag in `diskio` | **Chosen** |
 
-The second run of the first complete build already had the fingerprint of the first. The plans run unchanged, so they were not rewritten, and later ones can be ordinary blocking code.
+A seed has the same fingerprint in each run, with or without a trace, which a test checks. `println` makes no simulated call, so it can be added to a failing seed without changing it. The plans run unchanged, so they were not rewritten, and later ones can be ordinary blocking code.
 
-The price is about 45 patches of the standard library, as regular expressions. A patch without a match fails the build and names its file. A new release of Go will need some of them adapted. The overlay cannot replace files in the module cache, where `GOTOOLCHAIN=auto` puts a downloaded release.
+The price is about 50 patches of the standard library, as regular expressions. A patch without a match fails the build and names its file. A new release of Go will need some of them adapted. The overlay cannot replace files in the module cache, where `GOTOOLCHAIN=auto` puts a downloaded release.
 
 ## What determinism needed
 
@@ -30,7 +30,7 @@ The devices of the first simulator could not be reused: `vfs.Memory` is above th
 
 ## Speed
 
-A seed simulates 10 to 30 s and about 450,000 system calls, in 2.2 to 3.3 s of CPU time on a host with a load of three times its CPUs. The profile is flat: 30% Go runtime, 8% page faults and other kernel time, 7% simulated kernel, and no package of the product above 3.2%.
+A seed simulates 10 to 30 s and about 450,000 system calls, on a host with a load of three to six times its CPUs. It takes 2.2 to 3.3 s of CPU time with a focus, and 4 to 5 s with all options and final phases. The profile is flat: 30% Go runtime, 8% page faults and other kernel time, 7% simulated kernel, and no package of the product above 3.2%.
 
 | Change | Gain |
 |---|---|
@@ -38,7 +38,7 @@ A seed simulates 10 to 30 s and about 450,000 system calls, in 2.2 to 3.3 s of C
 | 60 instead of 200 payments in one search for a linearization | The search was 15% of ten seeds. Not measured alone |
 | Huge pages for the heap | None: 441,000 page faults became 21,000, and four seeds took 12.5 to 13.2 s before and 13.2 to 13.7 s after. Removed |
 
-So 200,000 seeds take about 140 CPU hours. The first simulator remains the tool for rare interleavings within a shard.
+So 200,000 seeds take about 250 CPU hours there. The first simulator remains the tool for rare interleavings within a shard.
 
 ## Planted bugs
 
@@ -54,3 +54,17 @@ Each is a patch in the overlay, and needs no switch in the product. A count is o
 | [A hedged read of a moved slot never ends](bugs/hedged-read-of-moved-slot-never-ends.md) | `liveness` | 2 of 62, so CI omits it |
 
 `defect.CutIgnoresMoves` was not detected in 62 seeds with two shards. It needs a whole move between the copies of one export.
+
+## Findings
+
+About 2,700 seeds ran while the simulator and the product were changing.
+
+| Bug | Seeds |
+|---|---|
+| [A node panicked at a replaced entry without a command](bugs/replaced-timestamp-entry-panics.md) | 1 |
+| [A restart waited forever for a shard that had started](bugs/restart-waits-for-started-shard.md) | 4 |
+| [A write waited for the dead leader of an emptied shard](bugs/write-waits-for-emptied-shard.md) | 1 |
+
+The other failures were checks that refused a documented outcome: an unclean stop, two successors of one gateway, the warnings of saved writes and of recent crashes, a cancelled plan, a machine without nodes and so without a gateway, and the timestamp 0 after a move to a shard of the previous feature version.
+
+No counter shows that the bursts of reads reach the gateway's admission, or that the bulk writes cause a catch-up from the stored log. They are sized to.
