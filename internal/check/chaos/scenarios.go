@@ -22,7 +22,7 @@ type Scenario struct {
 	isIdle            bool
 	needsClientDriver bool
 	needsService      bool
-	// omitsPayments gives the shards no new entries at all. An open hold causes one each second.
+	// omitsPayments gives the shards no new entries at all. An open hold causes one each second, and so does a consumer of the feed.
 	omitsPayments bool
 	// keepsProcesses means that shardSteps restarts no node.
 	keepsProcesses bool
@@ -52,7 +52,7 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 func ListScenarios() []Scenario {
 	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listResizeScenarios(), listZoneScenarios(), listServiceScenarios())
 	for index := range scenarios {
-		scenarios[index].IsStandard, scenarios[index].followsFeed = true, true
+		scenarios[index].IsStandard, scenarios[index].followsFeed = true, !scenarios[index].omitsPayments
 	}
 	return append(scenarios,
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule, followsFeed: true},
