@@ -21,4 +21,6 @@ One move of 5.9 MiB between two shards of five nodes, with `leasekv fault link -
 | 1 ms | 8.4 s | 3.8 s |
 | 100 ms | 16 KiB in 0.82 s, so about 300 s (calculated) | 29 s |
 
-With 100 ms, the target's admission window is now the limit, at about 256 KiB for each commit. The source still writes a whole snapshot first, and deletes its copy with 8 KiB of keys for each commit.
+With 100 ms, the target's admission window is now the limit, at about 256 KiB for each commit. The source still writes a whole snapshot first.
+
+The scenario then spent over four minutes on deleting a source's copy, with 8 KiB of keys for each commit. While commits take over 20 ms, up to eight such steps are now in flight.

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// purgeStepSize is the argument of kv.State.ExtendPurgeStep. One step is in flight at a time.
+	// purgeStepSize is the argument of kv.State.ExtendPurgeStep.
 	purgeStepSize = 8 << 10
+	// While commits are slow, a further step is proposed after each purgeOverlapDelay, up to maxPurgeStepCount in flight.
+	purgeOverlapDelay, maxPurgeStepCount = 20 * time.Millisecond, 8
 	// purgeRetryDelay follows the refusal of a step.
 	purgeRetryDelay = 50 * time.Millisecond
 	// throttleLatencyFactor gives, from the target latency, the time in which a mover can commit a few steps and another release.
@@ -34,9 +36,11 @@ type slotProposer struct {
 	throttledID                       kv.MoveID
 	throttleEndTime, nextThrottleTime clock.Instant
 
-	purgeStep       kv.MoveStep
-	purgeTime       clock.Instant
-	isPurgeInFlight bool
+	purgeStep kv.MoveStep
+	purgeTime clock.Instant
+	// purgeStepCount steps are in flight, of which the last was proposed at purgeProposalTime.
+	purgeStepCount    int
+	purgeProposalTime clock.Instant
 }
 
 // writeFunction adapts a function to WriteWaiter.
@@ -165,17 +169,22 @@ func (r *Replica) checkImportMemory(step *kv.MoveStep, maxDataSize int64) error 
 // purgeSlots makes one step of the removal of the records that this shard no longer needs, and returns when the next is due.
 func (r *Replica) purgeSlots(now clock.Reading) clock.Instant {
 	p := &r.slots
-	if !r.state.HasSlotTable() || p.isPurgeInFlight || !r.core.IsAcceptingWrites() || !r.state.NeedsPurge() {
+	if !r.state.HasSlotTable() || p.purgeStepCount == maxPurgeStepCount || !r.core.IsAcceptingWrites() || !r.state.NeedsPurge() {
 		return clock.Never
 	}
 	// A backward step of the clock must not postpone the purge.
 	if p.purgeTime = min(p.purgeTime, now.Raw.Add(purgeRetryDelay)); now.Raw < p.purgeTime {
 		return p.purgeTime
 	}
+	if overlapTime := min(p.purgeProposalTime, now.Raw).Add(purgeOverlapDelay); p.purgeStepCount > 0 && now.Raw < overlapTime {
+		return overlapTime
+	}
 	p.purgeTime = now.Raw.Add(backgroundStepInterval)
 	if r.state.ExtendPurgeStep(&p.purgeStep, purgeStepSize) && r.isStateIntact() {
-		err := r.ProposeCommand(p.purgeStep.AppendCommand(nil), writeFunction(func(*kv.Result, error) { p.isPurgeInFlight = false }))
-		if p.purgeStep, p.isPurgeInFlight = (kv.MoveStep{}), err == nil; err != nil {
+		err := r.ProposeCommand(p.purgeStep.AppendCommand(nil), writeFunction(func(*kv.Result, error) { p.purgeStepCount-- }))
+		if p.purgeStep = (kv.MoveStep{}); err == nil {
+			p.purgeStepCount, p.purgeProposalTime = p.purgeStepCount+1, now.Raw
+		} else {
 			p.purgeTime = now.Raw.Add(purgeRetryDelay)
 		}
 	}

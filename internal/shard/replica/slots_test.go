@@ -122,3 +122,20 @@ func TestKnownIssueThrottlingForAMoveDelaysWritesOfOtherSlots(t *testing.T) {
 	require.Zero(t, measureWriteDelay(false))
 	require.Positive(t, measureWriteDelay(true), "the correct delay is 0")
 }
+
+func TestPurgeOverlapsItsStepsWhileCommitsAreSlow(t *testing.T) {
+	const keyCount, commitDuration = 40_000, 200 * time.Millisecond
+	n := startFeedLeader(t)
+	n.writeExpiringKeys(keyCount, time.Hour)
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepAdopt, ID: 1, Slots: slot.NewFullSet()}))
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepBegin, ID: 2, Slots: slot.NewFullSet()}))
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepRelease, ID: 2, Position: kv.EffectPosition{RecordCount: uint64(n.state.GetFeedStatus().RecordCount)}}))
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepFinish, ID: 2}))
+	n.jobDuration = commitDuration
+	startTime, stepCount := n.time, keyCount*len("session:12345")/purgeStepSize
+	for ; n.state.NeedsPurge(); n.time = n.time.Add(backgroundStepInterval) {
+		require.Less(t, n.time.Sub(startTime), time.Duration(stepCount/2)*commitDuration)
+		n.runIteration()
+	}
+	require.Zero(t, n.state.CountKeys())
+}
