@@ -115,7 +115,10 @@ class LimitStore:
                 is_retryable = isinstance(error, TryAgainError) or str(error).startswith(("UNCERTAIN ", "max number of clients "))
                 if isinstance(error, ResponseError) and not is_retryable:
                     raise
-                last_error, self._pool_index = error, max(self._pool_index, index + 1)
+                # The end of the call can cut its last attempt short, which must not hide the cause.
+                if not isinstance(error, redis.TimeoutError) or elapsed < MIN_ATTEMPT_TIMEOUT_SECONDS:
+                    last_error = error
+                self._pool_index = max(self._pool_index, index + 1)
                 pool.disconnect(inuse_connections=False)
             time.sleep(min(elapsed, 0.05))
         raise last_error
