@@ -27,6 +27,16 @@ Two of five machines were cut from two others, with TLS, under the load of pipel
 
 **Wrong guess: a tunnel can have a connection of its own.** On 64 x 5 nodes at peak, 31 to 42% of the debits of 5 s around the cut missed 2 s, in three runs. So did 1 to 9% around the return.
 Each tunnel cost the only relay a TLS handshake, and so did each test of a relay. Tunnels timed out, and were searched for again. Once all were open, two of the runs had a read p99 of 15 ms.
-All tunnels to a relay are now streams of one HTTP/2 connection, and addresses return one at a time.
+All tunnels to a relay are now streams of one HTTP/2 connection, and addresses return one at a time. The host withheld CPUs in all three runs of that version, each of about 30 s:
+
+| Steal, in CPUs | Around the cut: failed debits, and the slowest | Read and debit p99 during it, ms | Around the return: failed debits, and the slowest |
+|---|---|---|---|
+| 1.5 | 7%, 3.3 s | 11, 22 | None, 0.5 s |
+| 7 | None, 2.2 s | 17, 33 | None, 0.3 s |
+| 12; requests already failed before the cut | 24%, 5.4 s | 3,310, 3,605 | None, 2.5 s |
+
+**At peak, the first seconds of a cut therefore still miss 2 s.** The four gateways took 2 to 3 s to move 240 to 300 addresses, of which about 110 are leaders and links.
+By reading, every loop repeats its handshakes with each of them, while the far leaders' reads load the replicas. Machines on one loopback address also share no search.
+Untried: no detours to followers, and moving a machine's links and all its addresses at the first finding.
 
 Plain writes in flight at the cut end `UNCERTAIN`, and so do those in a tunnel whose relay restarts. The Go client takes no detour.
