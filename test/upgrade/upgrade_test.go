@@ -5,6 +5,7 @@ package upgrade
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -78,6 +79,24 @@ func upgradeAllMachinesAtOnce(c *cluster, binary binaryPath) {
 	c.waitForNewestFeatureVersion()
 }
 
+// requireReleasedBackupFailure verifies that a command which cannot read the newest records leaves no backup that looks complete.
+func requireReleasedBackupFailure(c *cluster, released binaryPath) {
+	directory := c.t.TempDir()
+	_, err := c.runCommand(released, "backup", "--output", directory)
+	require.ErrorContains(c.t, err, "snapshot version 5 is not ")
+	require.NoFileExists(c.t, filepath.Join(directory, "manifest.json"))
+}
+
+// requireImportRefusal verifies that the leaders on machine refuse a write that needs the newest feature version.
+func requireImportRefusal(c *cluster, current binaryPath, machine string) {
+	c.transferLeaders(current, machine)
+	directory := c.t.TempDir()
+	path := filepath.Join(directory, "keys.csv")
+	require.NoError(c.t, os.WriteFile(path, []byte("imported,1\n"), 0o600))
+	_, err := c.runCommand(current, "import", "--state-dir", directory, path)
+	require.ErrorContains(c.t, err, "an import needs feature version")
+}
+
 func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 	released, current := getBinaries(t, previousReleaseVariable)
 	t.Parallel()
@@ -98,11 +117,14 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 			return nil
 		})
 	}
+	requireImportRefusal(c, current, machineNames[lastIndex])
+	requireImportRefusal(c, current, machineNames[0])
 	crashMachines(c, machineNames...)
 
 	upgradeMachine(c, machineNames[lastIndex], current)
 	c.waitForNewestFeatureVersion()
 	injectFaults(c, current, machineNames[0], machineNames[1])
+	requireReleasedBackupFailure(c, released)
 	c.transferLeaders(released, machineNames[1])
 	crashMachines(c, machineNames...)
 	c.waitForNewestFeatureVersion()
