@@ -18,7 +18,14 @@ from pathlib import Path
 from typing import Any
 
 from cluster import REPLICA_COUNT, Cluster, read_process_file
-from growth import HOLDS_PER_SHARD, IDS_PER_SHARD, KEYS_PER_SHARD, READ_RATE, WRITE_RATE, print_result
+from growth import (
+    HOLDS_PER_SHARD,
+    IDS_PER_SHARD,
+    KEYS_PER_SHARD,
+    READ_RATE,
+    WRITE_RATE,
+    print_result,
+)
 from measure import PROGRAM_DIRECTORY, list_nodes, run_load
 
 OUTAGE_SECONDS = 26
