@@ -90,7 +90,7 @@ func (t *Table) openTunnel(ctx context.Context, relay, address string) (fd int, 
 	streamContext, cancel := context.WithCancel(t.ctx)
 	context.AfterFunc(streamContext, func() { inner.Close() })
 	defer context.AfterFunc(ctx, cancel)()
-	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Scheme: "http", Host: relay}, Host: address, Header: http.Header{}, Body: io.NopCloser(inner)}
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Scheme: "http", Host: relay}, Host: address, Header: http.Header{}, Body: requestBody{inner}}
 	response, err := t.transport.RoundTrip(request.WithContext(streamContext)) //nolint:bodyclose // cancel ends the stream.
 	if err == nil && response.StatusCode == refusedStatus {
 		err = syscall.ECONNREFUSED
@@ -107,6 +107,13 @@ func (t *Table) openTunnel(ctx context.Context, relay, address string) (fd int, 
 	}()
 	return pair[1], nil
 }
+
+// requestBody is the input of a tunnel. The transport ends a stream only once Read has returned, so Close interrupts it.
+// The socket stays open for the replies that have arrived.
+type requestBody struct{ socket *os.File }
+
+func (b requestBody) Read(buffer []byte) (int, error) { return b.socket.Read(buffer) }
+func (b requestBody) Close() error                    { return b.socket.SetReadDeadline(time.Unix(1, 0)) }
 
 // copyStream ignores errors, which both sides see as the end of the tunnel. It hides the methods that would bypass a cutConn.
 func copyStream(target io.Writer, source io.Reader) {
