@@ -61,8 +61,10 @@ type Table struct {
 
 	mutex sync.Mutex // guards the following fields, and the replacement of relays
 	// checks are running, or have ended within checkInterval.
-	checks         map[check]bool
-	hosts          map[string]*hostSearch
+	checks map[check]bool
+	hosts  map[string]*hostSearch
+	// returnTimes holds when each address last returned to its direct path.
+	returnTimes    map[string]time.Time
 	nextReturnTime time.Time
 }
 
@@ -84,7 +86,7 @@ type hostSearch struct {
 
 // NewTable returns a Table without relays, whose checks end with ctx.
 func NewTable(ctx context.Context, options Options) *Table {
-	t := &Table{ctx: ctx, options: options, checks: map[check]bool{}, hosts: map[string]*hostSearch{}}
+	t := &Table{ctx: ctx, options: options, checks: map[check]bool{}, hosts: map[string]*hostSearch{}, returnTimes: map[string]time.Time{}}
 	t.transport, t.canRelay = t.newTransport(), t.testRelay
 	context.AfterFunc(ctx, t.transport.CloseIdleConnections)
 	t.relays.Store(&map[string]string{})
@@ -132,30 +134,37 @@ func (t *Table) runCheck(key check, candidates Candidates) {
 			cancel()
 		}
 	}
-	endTime, relay := time.Now().Add(minDirectWait), ""
+	startTime, relay := time.Now(), ""
 	go dialDirect()
 	if clock.SleepUntilDone(ctx, attemptDelay) {
 		go dialDirect() // The kernel would repeat a lost SYN only after a second.
 		if key.needsRelay && !defect.GatewayNeverDetours {
 			relay = t.findRelay(ctx, key.address, candidates)
 		}
-		clock.SleepUntilDone(ctx, max(time.Until(endTime), attemptDelay))
+		clock.SleepUntilDone(ctx, max(minDirectWait-time.Since(startTime), attemptDelay))
 	}
-	if isReachable.Load() && t.GetRelay(key.address) != "" && t.admitReturn() {
+	if isReachable.Load() && t.GetRelay(key.address) != "" && t.admitReturn(key.address) {
 		t.setRelay(key.address, "")
-	} else if !isReachable.Load() && relay != "" {
+	} else if !isReachable.Load() && relay != "" && !t.hasReturnedSince(key.address, startTime) {
 		t.setRelay(key.address, relay)
 	}
 }
 
-func (t *Table) admitReturn() bool {
+func (t *Table) admitReturn(address string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if time.Now().Before(t.nextReturnTime) {
 		return false
 	}
-	t.nextReturnTime = time.Now().Add(returnInterval)
+	t.returnTimes[address], t.nextReturnTime = time.Now(), time.Now().Add(returnInterval)
 	return true
+}
+
+// hasReturnedSince reports whether a later check has succeeded, so that the dials lost at startTime are outdated.
+func (t *Table) hasReturnedSince(address string, startTime time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.returnTimes[address].After(startTime)
 }
 
 func (t *Table) setRelay(address, relay string) {
