@@ -84,8 +84,9 @@ func (g *gateway) placeThreads(ctx context.Context) {
 		}
 		if !slices.Equal(areBusy, wereBusy) {
 			copy(wereBusy, areBusy)
-			g.threads.areCPUsReserved.Store(slices.Contains(areBusy, true))
-			if err := g.applyPlan(share.PlanCPUs(areBusy)); err != nil {
+			plan := share.PlanCPUs(areBusy)
+			g.threads.areCPUsReserved.Store(plan.OtherCPUs != share.CPUs)
+			if err := g.applyPlan(plan); err != nil {
 				g.options.Logger.Warn("the gateway's threads stay on their previous CPUs", "error", err)
 				return
 			}

@@ -1,6 +1,10 @@
 package affinity
 
-import "golang.org/x/sys/unix"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // Share describes one of GatewayCount gateways that share CPUs with each other and with many nodes. The zero value pins nothing.
 type Share struct {
@@ -26,12 +30,16 @@ type Plan struct {
 }
 
 // PlanCPUs takes whether each of the first loops is busy, and keeps the other threads off the CPUs of those loops in all gateways.
-// The service gets the last loop's CPU while that is free.
+// The service gets the last loop's CPU while that is free. Nothing is reserved if a busy loop of any gateway has no CPU of its
+// own, because it would starve among the other threads.
 func (s Share) PlanCPUs(areBusy []bool) Plan {
 	leaderCPUs, followerCPUs := SplitByRole(s.CPUs)
 	plan, numbers, ownCPUs := Plan{leaderCPUs, s.CPUs, s.CPUs}, ListCPUs(leaderCPUs), s.ListLoopCPUs()
+	if pinnedCount := len(numbers) / s.GatewayCount; slices.Contains(areBusy[min(pinnedCount, len(areBusy)):], true) {
+		return plan
+	}
 	reserveCPUs := func(loopIndex int) {
-		for _, cpu := range numbers[min(loopIndex*s.GatewayCount, len(numbers)):min((loopIndex+1)*s.GatewayCount, len(numbers))] {
+		for _, cpu := range numbers[loopIndex*s.GatewayCount : min((loopIndex+1)*s.GatewayCount, len(numbers))] {
 			plan.LeaderCPUs.Clear(cpu)
 			plan.OtherCPUs.Clear(cpu)
 		}

@@ -30,7 +30,7 @@ func TestOtherThreadsLeaveTheCPUsOfBusyLoops(t *testing.T) {
 		{[]bool{true, false, false}, "13-17", "19", "13-17,23-31"},
 		{[]bool{true, true, false}, "23-31", "19", "23-31"},
 		{[]bool{true, true, true}, "23-31", "23-31", "23-31"},
-		{[]bool{true, true, true, true, true}, "23-31", "23-31", "23-31"},
+		{[]bool{true, true, true, true}, "8-22", "8-31", "8-31"},
 	} {
 		expected := Plan{parseList(t, test.leaders), parseList(t, test.service), parseList(t, test.others)}
 		require.Equal(t, expected, share.PlanCPUs(test.areBusy), "%v", test.areBusy)
