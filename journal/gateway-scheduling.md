@@ -44,6 +44,25 @@ A loop without a tick fills its CPU at any of these loads. Leaders that the kern
 
 **Wrong guess: a lower threshold only spreads the load sooner.** With 700 us instead of 1 ms, connections moved away and back 56 to 211 times in a run. Each move stops its connection, and a moved link loses its write channels. The read p99 at peak rose from 2.0 to between 2.2 and 3.5.
 
+## Result
+
+Three alternating rounds on one host. The first round of the new version had a steal of 3 to 4, and is in parentheses; the others had at most 0.4, and a generator lag of at most 0.8 ms unless stated.
+
+| Load | Read p99, 0.5.0 | Now | Target | Debit p99, 0.5.0 | Now | Target | Cores |
+|---|---|---|---|---|---|---|---|
+| Go client | 1.70, 1.28, 1.30 | (3.7), 0.91, 0.74 | 0.8 | 5.7, 4.4, 4.5 | (9.0), 3.0, 3.0 | 3 | 9.4 to 12.2 |
+| Pipelining | 2.62, 2.14, 2.14 | (5.0), 1.66, 1.70 | 1 | 6.9, 5.6, 5.4 | (13), 3.6, 6.3 | 4 | 11.8 to 13.9 |
+| The same with TLS, one run on 22 CPUs | 3.39 | 2.75 | 1 | 8.1 | 4.7 | 4 | 12.8 to 14.4 |
+| A third on one slot | 3.07, 2.62, 2.69 | (6.1), 1.87, 1.74 | 2 | 8.8, 7.3, 7.0 | (19), 4.4, 3.7 | 10 | 11.9 to 13.6 |
+| 6,000 connections | 9.6, 6.9, 5.7 | (31), 10 with a lag of 9.5, 2.34 | 2 | 20, 16, 15 | (50), 14, 15 | 6 | 20.4 to 21.3 |
+| 125,000 debits/s | 9.5, 5.1, 4.7 | (7.5), 2.85, 2.94 | 2 | 26, 13, 12 | (18), 8.2, 9.1 | 10 | 17.3 to 17.2 |
+
+Higher loads had one run each, with a steal of 0.9 to 4.6 for the new version and 0.1 for 0.5.0.
+
+- **Four times peak** is answered, but with a read p99 of 500 to 570 ms, where 0.5.0 had 560 to 1,150. Some connections stay behind. With a window of 1,024 reads instead of 256, the p99 fell to 135 ms within the run, so the window is one limit. It also bounds the memory of large replies, and was not changed. A larger admission budget made it worse.
+- **At ten times peak,** pipelining clients get 2.0 to 2.3 million replies a second from the third second on, against 1.4 to 1.6 million without admission and with 0.5.0. Debits had a p99 of 51 to 73 ms, and 94% stayed sequenced, against 68%.
+- **Ten times peak on links** had a p99 of 6 to 23 ms, and of 5.1 ms without steal in an earlier run.
+
 ## Where the time goes
 
 At peak, from `perf` and each thread's `schedstat`. A cell has the cores that ran, and after the slash the threads that on average waited for a CPU.
@@ -59,7 +78,7 @@ At peak, from `perf` and each thread's `schedstat`. A cell has the cores that ra
 | Followers | 1.2/0.8 | 1.2/0.9 | |
 | A loop's sends, receives and Go code, in % | | 44, 16, 35 | 53, 10, 29 |
 
-The least time is a send, a wake-up and a receive for each message, which take about 50 us together on these virtual machines: two messages for the Go client, and four otherwise.
+The least time is a send, a wake-up and a receive for each message, estimated at 50 us together on these virtual machines: two messages for the Go client, and four otherwise.
 
 - **The typical read** of a pipelining client takes three iterations of 350 us. An iteration makes 24 sends whatever the rate, so it is the loop that computes, and the read that waits.
 - **The slowest 1%** are reads of a key with an unapplied commit, and those behind them. They wait for the confirmation and for a leader, whose wake-up waits 55 us for a CPU on average, and 140 us beside followers.
