@@ -11,6 +11,7 @@
 | **The state derives it at apply** from the wall time that every entry already had for the feed | Chosen. The service is unchanged, an ordinary entry has no further byte, and the cost is one `max` and one `min` for each entry |
 
 A feed record stores the timestamp in place of its wall time, behind a flag bit: 8 bytes instead of 6.
+The effect on reads and debits at peak has not been measured apart from other changes.
 
 ## The limit
 
