@@ -53,6 +53,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [Catch-up under continuous writes](catch-up.md)
 - [Restart time with many request IDs](restart-time.md)
 - [Reads resume late after all nodes restart](slow-load-after-full-restart.md)
+- [Loads, transfers and snapshots take turns on a host](host-schedule.md)
+- [The first run at the target's size](target-size.md)
 
 ## State machine and commands
 
@@ -69,6 +71,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [The replicated feature version](feature-version.md)
 - [Transactions](transactions.md)
 - [Authorizations and holds](authorization.md)
+- [Commit timestamps](commit-timestamps.md)
+- [Backups and exports as cuts](cuts.md)
+- [Several chunks of a slot move in flight](slot-move-pipelining.md)
 
 ## Connections and overload
 
@@ -83,6 +88,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [Bulk work beside small reads](bulk-work.md)
 - [Memory limits of a machine](memory-limits.md)
 - [Reconnect storms](reconnect-storms.md)
+- [A lower class for bulk work](bulk-class.md)
+- [Fallbacks in an overload, and on a slow network](overload-fallbacks.md)
 
 ## Clients and routing
 
@@ -102,6 +109,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [The gateway](gateway.md)
 - [Replacing a gateway](gateway-handover.md)
 - [Example clients on gateways](examples-on-gateways.md)
+- [CLIENT TIMEOUT](client-timeout.md)
+- [Detours around a cut link](detours.md)
 
 ## Speed
 
@@ -125,6 +134,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [Reads from shared memory](shared-memory-reads.md)
 - [Performance of the first release](first-release-performance.md)
 - [Earlier figures](earlier-figures.md)
+- [Scheduling in the gateway](gateway-scheduling.md)
+- [The read p99 at peak](read-latency.md)
+- [Pacing the service only on scarce CPUs](service-pacing.md)
+- [What limits debits and CPU time](write-path-limits.md)
 
 ## Operations
 
@@ -144,6 +157,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [One definition of health](health.md)
 - [Certificates that other TLS stacks accept](certificates-for-other-clients.md)
 - [Import and export](import-export.md)
+- [One source of users](single-source-of-users.md)
 
 ## Testing
 
@@ -168,6 +182,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Finding leaks under random faults](soak.md)
 - [Tests on separate machines](separate-machines.md)
 - [Fault tests of the first release](first-release-checks.md)
+- [The cluster simulator](cluster-simulator.md)
 
 ## Structure
 
@@ -177,3 +192,4 @@ Each entry records one decision: the problem, the options with their measurement
 - [Adding a command from the architecture page](adding-a-command.md)
 - [Switches that are off by default](switches.md)
 - [Unreleased work after a048044](unreleased-work.md)
+- [What was deleted, and which modes remain](removed-modes.md)

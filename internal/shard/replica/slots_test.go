@@ -129,7 +129,7 @@ func TestPurgeOverlapsItsStepsWhileCommitsAreSlow(t *testing.T) {
 	n.writeExpiringKeys(keyCount, time.Hour)
 	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepAdopt, ID: 1, Slots: slot.NewFullSet()}))
 	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepBegin, ID: 2, Slots: slot.NewFullSet()}))
-	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepRelease, ID: 2, Position: kv.EffectPosition{RecordCount: uint64(n.state.GetFeedStatus().RecordCount)}}))
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepRelease, ID: 2, Position: kv.EffectPosition{RecordCount: n.state.GetFeedStatus().RecordCount}}))
 	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepFinish, ID: 2}))
 	n.jobDuration = commitDuration
 	startTime, stepCount := n.time, keyCount*len("session:12345")/purgeStepSize
