@@ -61,6 +61,8 @@ Higher loads had one run each, with a steal of 0.9 to 4.6 for the new version an
 
 - **Four times peak** is answered, but with a read p99 of 500 to 570 ms, where 0.5.0 had 560 to 1,150. Some connections stay behind. With a window of 1,024 reads instead of 256, the p99 fell to 135 ms within the run, so the window is one limit. It also bounds the memory of large replies, and was not changed. A larger admission budget made it worse.
 - **At ten times peak,** pipelining clients get 2.0 to 2.3 million replies a second from the third second on, against 1.4 to 1.6 million without admission and with 0.5.0. Debits had a p99 of 51 to 73 ms, and 94% stayed sequenced, against 68%.
+- **16,000 connections with TLS** were not served at peak on 22 CPUs, without steal. The first run had a generator lag of 690 ms, as 0.5.0 had one of 400 ms at a read p50 of 3.9 ms. The second answered 278,000 requests a second, and 5,457 failed.
+  One gateway's third loop had no CPU of its own there, and shared eight with all nodes. Nothing is reserved in that case now. That cause is a guess, and the change is not measured. Paced handshakes, which also delay new links, are the other suspect.
 - **Ten times peak on links** had a p99 of 6 to 23 ms, and of 5.1 ms without steal in an earlier run.
 
 ## Where the time goes
