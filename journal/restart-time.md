@@ -180,7 +180,19 @@ The weights are fitted to 2.3 us for a debit and about 10 us for a payment comma
 On a disk that was the bottleneck, that limit still gave 13 GB for the keys and holds, because a slower load saw more snapshots. So their jobs also take at most a quarter of the time; the table precedes that rule.
 At peak, the bound of 2 s holds with a snapshot every 17 minutes of debits or 5 minutes of payments (calculated). That is 2 or 7 KB for each command, and up to 6 TB a day on a machine with 22 nodes.
 
-The p99 of the burst is the price. Five nodes wrote 520 MB/s to one disk, and a snapshot that is behind takes steps of up to 1 MiB on the event loop. We have not separated these causes, nor measured the p99 during a paced snapshot at peak on an idle host.
+The p99 of the burst is the price. Five nodes wrote 520 MB/s to one disk, and a snapshot that is behind takes steps of up to 1 MiB on the event loop. We have not separated these causes.
+
+A second run on such a host had the limit on disk time. Both versions filled their shards side by side, and ran the last three rows alone. Latencies are the read p99, the write p99 and the generator's lag, in ms, without steal.
+
+| | 0.5.0 | New |
+|---|---|---|
+| Written for the keys and holds, and for the debits | 2.1 and 2.1 GB | 6.8 and 3.5 GB |
+| An empty follower directly after that load | 22.8 s | 8.5 s, probably with a long log after the snapshot |
+| The next start | 14.3 s | 7.3 s |
+| 15 s at peak, in which all five new nodes write an overdue snapshot | 0.78, 2.5, 0.4 | 0.82, **20**, 0.4 |
+| 60 s of payments at ten times peak; each new node writes about two snapshots | 4.6, 7.6, 2.5 | 4.3, **11**, 2.5 |
+
+So snapshots cost reads nothing measurable, and delay writes, here with every replica on the same disk. With one replica on each disk, a majority should hide much of that, which remains to be measured.
 
 ### Restoring on several CPUs
 
