@@ -41,12 +41,16 @@ func TestGatewayStatesTheServedSlotsOnlyOnRequest(t *testing.T) {
 	f.executeCommands("SET b 100")
 	gateway := respconn.Conn{Address: fmt.Sprint("127.0.0.1:", f.Topology.GatewayPort)}
 	defer gateway.Close()
+	// A read waits until the gateway has reached its cluster. FEEDS gets TRYAGAIN before that.
+	_, err := gateway.Execute(t.Context(), "GET", "b")
+	require.NoError(t, err)
 	streams, err := gateway.Execute(t.Context(), "FEEDS")
 	require.NoError(t, err)
+	require.EqualValues(t, 2, streams.Count, "%s", streams.Bytes)
 	read := []string{"FEEDREAD", string(streams.PopElement().Bytes), "$", "1", "JSON"}
 	reply, err := gateway.Execute(t.Context(), read...)
 	require.NoError(t, err)
-	require.EqualValues(t, 3, reply.Count)
+	require.EqualValues(t, 3, reply.Count, "%s", reply.Bytes)
 
 	reply, err = gateway.Execute(t.Context(), append(read, "status")...)
 	require.NoError(t, err)
