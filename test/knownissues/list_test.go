@@ -63,7 +63,6 @@ var knownIssues = []knownIssue{
 	{script: "backlog_delays_pausing_leader", variant: "default", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
-	{script: "client_refuses_retired_seeds", variant: "default"},
 	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
 	{script: "gateway_refuses_large_evalsha", variant: "default"},
 }
