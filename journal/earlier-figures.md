@@ -47,3 +47,44 @@ with 10,000 connections at peak (2.11 against 1.28). That [came from the host](w
 | 200,000 reads/s and 200,000 debits/s | 0.63 (0.69) | 2.03 (2.11) |
 | Peak, and 50,000 further writes at once every 2 s | 0.60 (0.66) | 4.10 (4.16) |
 | 4 KiB values, 400,000 reads/s and 5,000 writes/s | 0.83 (0.86), **worse than Valkey** | 0.57 (0.59) |
+
+## The main load of 0.4.0, 0.2.0 and 0.1.0
+
+0.4.0 with its default settings ran the steps of `run.sh service`, with `--keys 10000000 --duration 5s`, or for the last three rows 2 million keys and 4 s. *Routed* reads go to their leader's machine, as the Go client sends them.
+*Cores* is the busy time of the servers' CPUs, including gateways and the kernel. *Lag* is the p99 of the generator's own delay, which the latencies include. *Steal*, the number of vCPUs that the host withheld, was at most 0.2.
+
+| Load | Read p99 | Write p50 | Write p99 | Cores | Lag | Target: read p99, write p99, cores |
+|---|---|---|---|---|---|---|
+| Peak, routed | 1.28 (1.41) | 2.4 | 7.6 (8.7) | 13.2 | 0.25 | 1, 5, 8 |
+| Peak, plain clients at any gateway | 3.7 (4.4) | 3.7 | 17 (19) | 14.5 | 0.24 | 1.5, 5, 9 |
+| Peak, cluster clients at the nodes | 1.33 (1.33) | 2.5 | 17 (20) | 18.1 | 0.46 | 1.5, 8 |
+| Ten times peak, routed | 7.3 (16) | 7.1 | 27 (35) | 19.2 | 0.48 | 2, 20 |
+| 400,000 reads/s and 200,000 debits/s, routed | 1.73 (1.90) | 4.5 | 11 (11) | 16.0 | 0.25 | 2, 10 |
+| Peak, plain clients with TLS | 4.2 (4.9) | 4.2 | 9.0 (9.2) | 14.9 | 0.24 | 1.5, 5, 9 |
+| Peak with quorum reads, routed | 2.8 (3.3) | 2.6 | 5.8 (6.1) | 13.2 | 0.23 | 2 |
+| Peak, routed, with all servers on 8 CPUs | 23 (29) | 6.4 | 51 (60) | 7.7 | 0.20 | 2, 10 |
+
+**No row meets all of its targets;** the [journal](service-process.md#the-limit) has the profile. With a steal of about 2 or more, the read p99 at peak exceeds 2 ms on every route.
+A read of a key whose write awaits confirmation waits for the followers and the leader, so saturated CPUs slow reads too.
+
+| Single runs | Read p99 | Write p99 | Cores | Lag | Steal |
+|---|---|---|---|---|---|
+| Peak, routed, with 100 million keys for 60 s | 1.38 | 6.8 | 13.3 | 0.41 | 0.3 |
+| Ten times peak, routed, with 100 million keys, twice | 17, 22 | 53, 34 | 19.7 | 0.77 | 0.4 |
+| Peak, routed, with a consumer of the change feed (`--feed`) | 1.44 | 6.9 | 13.2 | 0.60 | 0.0 |
+| Peak, routed, with `LEASEKV_MACHINE_SERVICE=reads` and 2 million keys | 0.80 | 24 | 13.7 | 0.22 | 0.0 |
+| Peak at the nodes, with `LEASEKV_MACHINE_SERVICE=0` and 2 million keys | 1.07 | 25 | 18.7 | 0.42 | 0.2 |
+
+When one machine's service was killed, or paused for 2 s, at peak, the longest request of plain clients at the other gateways took 109 and 117 ms. Neither run had an election or a failed request.
+
+For comparison, 0.2.0 had a read p99 of 0.80 (1.00) and a write p99 of 25 (27) at peak, at the nodes, with 10 million keys for 10 s. At ten times peak it had 2.11 (2.37) and 28 (30). Its nodes alone used 14.8 and 16.6 cores.
+
+0.1.0, in runs of 60 s (10 s for the Go client):
+
+| Load | Keys | Command | Read p99 | Write p99 | Node cores |
+|---|---|---|---|---|---|
+| Peak | 100 million | `run.sh main` | 0.52 (0.56) | 24 (25) | 13.2 |
+| Ten times peak | 100 million | `run.sh main` | 1.26 (1.26) | 25 (25) | 14.5 |
+| Peak with TLS | 10 million | `run.sh tls` | 0.62 (0.66) | 25 (25) | 14.4 |
+| Peak on one shard | 1.56 million | `run.sh one-shard` | 1.15 (1.26) | 12 (13) | 1.4 |
+| Peak through one Go client | 2 million | `run.sh client` | 2.14 (2.18) | 25 (26) | 12.0 |

@@ -105,3 +105,26 @@ The gateway's second delay, of the reply, is gone, because it now reads the node
 
 Sequencing would meet the deadline if only nodes lag, but does not run then. A trial lifted the permit's limit on round trips, the channel's timeout and the limit of four entries, and gained nothing: a permit lasts until log time would stop, which was 250 ms, and the leader renews it every 300 ms.
 Writes would have to wait for the renewal. The first seconds would still miss, because senders must take a silence of 100 ms for a paused leader.
+
+## All changes together
+
+With every other change of this release, commit timestamps included, against a0636d5d: three alternating runs with 5 million keys, as median (range) in ms. Steal was at most 0.2.
+
+| Row | Read p99, 0.5.0 | Now | Debit p99, 0.5.0 | Now | Cores |
+|---|---|---|---|---|---|
+| `client` | 1.39 (1.38-1.44) | 0.86 (0.74-0.86) | 5.2 (4.9-5.4) | 2.8 (2.6-3.0) | 10.4, 12.7 |
+| `pipelined` | 2.43 (2.37-2.53) | 2.03 (1.89-2.05) | 6.5 (6.2-7.0) | 4.1 (3.8-4.4) | 12.8, 14.6 |
+| `pools-fifo` | 8.7 (6.3-9.9) | 3.2 (2.2-5.0) | 21 (14-24) | 14 (12-15) | 20.8, 21.5 |
+
+**16,000 connections with TLS are served worse than by 0.5.0.** Both saturate, and the generator lags by up to a second, so the p99s say little.
+
+| Servers' CPUs | Build | Answered, thousands a second | Read p50 | Failed | Gateways' cores |
+|---|---|---|---|---|---|
+| 20 | 0.5.0 | 446 to 495, with the warm-up's backlog | 532 to 999 | 2,476 to 11,652 | 15.1 |
+| 20 | Now | 377 to 424 | 532 to 877 | 1,584 to 21,324 | 14.2 |
+| 22 | 0.5.0 | 430 to 441 | 14, 15, 57 | None | 16.6 |
+| 22 | Now | 417 to 425 | 5, 139, 141 | 0 to 308 | 14.6 |
+| 21 | Now | 393 to 420 | 688 to 860 | 174 to 29,077 | 14.3 |
+| 21 | Four loops instead of three | 396 to 427 | 32, 123, 508 | 2,877 to 141,435 | 14.8 |
+
+The gateways use one to two cores less than those of 0.5.0, with CPUs left idle. We guessed that three loops were too few, but a fourth added only half a core in all, and was not kept. The next suspect is the placement that reserves CPUs for the loops.

@@ -1,7 +1,7 @@
 # The machine service as a process
 
 [Grants](machine-service.md) need a host: links between machines, a loop that never waits for the disk, and a choice of when to sync and whom to wake.
-The targets at peak were a debit p99 of 5 ms and a read p99 of 1 ms on 8 cores. [The results](../docs/results.md#main-load) miss all three; this file says why.
+The targets at peak were a debit p99 of 5 ms and a read p99 of 1 ms on 8 cores. [The results](earlier-figures.md#the-main-load-of-040-020-and-010) miss all three; this file says why.
 
 ## Design
 

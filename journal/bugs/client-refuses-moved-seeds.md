@@ -13,4 +13,4 @@ The responding node's own host does not count, or two clusters on one host could
 
 **Cost.** A foreign cluster on the same machines, [with nearby ports](dial-takes-cluster-on-same-machines.md), is accepted while the intended addresses are down, unless `ClusterID` is set. It sends the same replies as a cluster whose nodes have moved.
 
-**What remains.** A client still refuses if most seeds are on retired machines, or have moved within one host (`client_refuses_retired_seeds.py`). It receives the same replies as from a foreign cluster during an outage.
+**Later.** A client still refused if most seeds were on retired machines. That ended when it had to name its incarnation, and no longer counted addresses.
