@@ -52,3 +52,7 @@ The node now checks the deadline again at the proposal, so a payment that was he
 - **The stalls of 2 to 3 s beside large writes are not traced.** They appeared in both runs that lasted over 10 s, and not with 8 shards. The next measurement is the debits' p99 for each second beside `/proc/diskstats`, to separate the one disk of 320 nodes from a fault of the write path.
 - An entry above 48 KiB closes the grants of all five members. Splitting such writes into delegable entries would keep payments on their path.
 - Scans that go directly to nodes have only the [quota](bulk-work.md) of each iteration.
+
+## Open: a trickle of payments can hold a bulk load near its least rate
+
+With `fast`, one connection sent a deep pipeline of `EXPIRE`s to a leader while another sent a debit every 10 ms. On a busy host the pipeline had not ended after 200 s, in both runs. We attribute that to the pacing, and did not trace it.
