@@ -14,6 +14,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from cluster import REPLICA_COUNT, Cluster, use_follower_cpus
@@ -98,7 +99,8 @@ def measure_copies(cluster: Cluster, flags: list[str], share: float) -> None:
 
 
 def main() -> None:
-    experiments = {
+    arguments: argparse.Namespace
+    experiments: dict[str, Callable[[Cluster, list[str]], None]] = {
         "drain": measure_drain,
         "grow": measure_growth,
         "large": measure_large_shards,

@@ -11,6 +11,7 @@ import argparse
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -40,8 +41,14 @@ def run_phase(cluster: Cluster, name: str, flags: str, inject_fault: Callable[[]
     print_result(f"{name} ({time.monotonic() - start_time:.0f} s, {written_size / 1e6:.0f} MB written by a node): {summary}")
 
 
+def get_supervisor(cluster: Cluster) -> subprocess.Popen[bytes]:
+    if cluster.process is None:
+        raise RuntimeError("the cluster has not been started")
+    return cluster.process
+
+
 def count_written_bytes(cluster: Cluster) -> int:
-    texts = [read_process_file(Path(f"/proc/{process_id}/io")) for process_id in [cluster.process.pid, *cluster.list_process_ids()]]
+    texts = [read_process_file(Path(f"/proc/{process_id}/io")) for process_id in [get_supervisor(cluster).pid, *cluster.list_process_ids()]]
     return sum(int(line.split()[1]) for text in texts for line in text.splitlines() if line.startswith("write_bytes"))
 
 
@@ -71,14 +78,14 @@ def measure_return(cluster: Cluster, is_empty: bool) -> None:
         roles = [node["role"] for node in nodes]
         replica, leader = roles.index("follower"), roles.index("leader")
         # The paused supervisor cannot restart the node.
-        cluster.process.send_signal(signal.SIGSTOP)
+        get_supervisor(cluster).send_signal(signal.SIGSTOP)
         try:
             os.kill(nodes[replica]["process_id"], signal.SIGKILL)
             time.sleep(OUTAGE_SECONDS if not is_empty else 2)
             if is_empty:
                 shutil.rmtree(nodes[replica]["data_dir"])
         finally:
-            cluster.process.send_signal(signal.SIGCONT)
+            get_supervisor(cluster).send_signal(signal.SIGCONT)
         start_time = time.monotonic()
         status = wait_until_current(cluster, replica, leader)
         print(f"{name}: current after {time.monotonic() - start_time:.1f} s; {describe_usage(status['process_id'])}", flush=True)
