@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	lua "github.com/yuin/gopher-lua"
@@ -45,7 +44,7 @@ func TestCompilerGetsFewConstants(t *testing.T) {
 }
 
 func TestManyConstantsExceedNoLimit(t *testing.T) {
-	engine, limits := NewEngine(), Limits{Duration: time.Hour, AllocatedSize: BackgroundLimits.AllocatedSize}
+	engine, limits := NewEngine(), untimedLimits
 	prefix := "local sum, _ = 0, {" + repeatFormat("'filler %d',", maxInlineCount) + "} "
 	for name, test := range map[string]struct{ source, expected string }{
 		"locals":    {repeatFormat("do local v%d = 1 sum = sum + v%[1]d end ", 1500) + "return sum", ":1500\r\n"},
@@ -59,7 +58,7 @@ func TestManyConstantsExceedNoLimit(t *testing.T) {
 }
 
 func TestPooledLiteralsActLikeConstants(t *testing.T) {
-	engine, limits := NewEngine(), Limits{Duration: time.Hour, AllocatedSize: BackgroundLimits.AllocatedSize}
+	engine, limits := NewEngine(), untimedLimits
 	reply, _ := runSource(engine, limits, "local t = {"+repeatFormat("%d,", 12_000)+"} for i = 1, #t do assert(t[i] == i - 1) end return #t")
 	require.Equal(t, ":12000\r\n", reply)
 

@@ -17,6 +17,9 @@ import (
 )
 
 // runSource gives every command the reply OK.
+// untimedLimits make the result of a script independent of the host's speed.
+var untimedLimits = Limits{Duration: time.Hour, AllocatedSize: BackgroundLimits.AllocatedSize}
+
 func runSource(engine *Engine, limits Limits, source string) (reply string, hasFailed bool) {
 	call := Call{Script: NewScript([]byte(source)), Version: resp.Version2}
 	if err := call.Script.Compile(); err != nil {
@@ -33,7 +36,7 @@ func requireFailure(t *testing.T, engine *Engine, limits Limits, source, expecte
 	reply, hasFailed := runSource(engine, limits, source)
 	require.True(t, hasFailed, "%.200s", source)
 	require.Contains(t, reply, expected, "%.200s", source)
-	reply, _ = runSource(engine, BackgroundLimits, "return {pcall(string.rep, 'a', 2)}")
+	reply, _ = runSource(engine, untimedLimits, "return {pcall(string.rep, 'a', 2)}")
 	require.Equal(t, "*2\r\n:1\r\n$2\r\naa\r\n", reply, "after %.200s", source)
 }
 
@@ -69,7 +72,7 @@ func TestGrowingScriptsExhaustTheirMemory(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		source := fmt.Sprintf("local s, t = ('a'):rep(1000), {} local list = {s:byte(1, -1)} for i = 1, 1e9 do %s end", statement)
-		requireFailure(t, engine, Limits{Duration: 5 * time.Second, AllocatedSize: budgetSize}, source, "allocated bytes")
+		requireFailure(t, engine, Limits{Duration: time.Hour, AllocatedSize: budgetSize}, source, "allocated bytes")
 		runtime.ReadMemStats(&after)
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(3*budgetSize), statement)
 	}
@@ -114,23 +117,23 @@ func TestScriptsBeyondALimitFail(t *testing.T) {
 		"return " + strings.Repeat("'a' .. ", 300) + "1":                            "Error compiling",
 		"#!lua flags=no-writes\nreturn 1":                                           "not supported",
 	} {
-		requireFailure(t, engine, BackgroundLimits, source, expected)
+		requireFailure(t, engine, untimedLimits, source, expected)
 	}
 }
 
 func TestScriptsReachNothingOutsideAndLeaveNothingBehind(t *testing.T) {
 	engine := NewEngine()
-	reply, _ := runSource(engine, BackgroundLimits, "local t = {} for name in pairs(_G) do t[#t + 1] = name end table.sort(t) return {ok = table.concat(t, ' ')}")
+	reply, _ := runSource(engine, untimedLimits, "local t = {} for name in pairs(_G) do t[#t + 1] = name end table.sort(t) return {ok = table.concat(t, ' ')}")
 	require.Equal(t, "+ARGV KEYS _G _VERSION assert bit cjson error getmetatable ipairs math next pairs pcall rawequal rawget rawset "+
 		"redis select server setmetatable string table tonumber tostring type unpack xpcall\r\n", reply)
 	for _, source := range []string{
 		"x = 1", "redis = 1", "_G.x = 1", "math.pi, math.huge = 3, 4", "function string.f() end", "function table:f() end", "rawset(_G, 'x', 1)",
 		"table.insert(bit, 1)", "setmetatable(cjson, nil)", "setmetatable({}, {__newindex = redis}).call = 1",
 	} {
-		requireFailure(t, engine, BackgroundLimits, source, "readonly table")
+		requireFailure(t, engine, untimedLimits, source, "readonly table")
 	}
 	for _, source := range []string{"getmetatable('').__index = nil", "getmetatable(_G).x = 1", "setmetatable('', {})", "setmetatable(cjson.null, {})"} {
-		requireFailure(t, engine, BackgroundLimits, source, "ERR")
+		requireFailure(t, engine, untimedLimits, source, "ERR")
 	}
 }
 
@@ -155,7 +158,7 @@ func TestNoTableThatOutlastsAScriptIsWritable(t *testing.T) {
 			"shared.tonumber = 1", "shared.__index = 1", "rawset(shared, 'x', 1)", "table.insert(shared, 1)", "setmetatable(shared, nil)",
 			"setmetatable({}, {__newindex = shared}).x = 1", "environment['(extend)'](shared, 1, 1)", "environment['(append)'](shared, 0, {1})",
 		} {
-			requireFailure(t, engine, BackgroundLimits, source, "readonly table")
+			requireFailure(t, engine, untimedLimits, source, "readonly table")
 		}
 	}
 }

@@ -35,7 +35,7 @@ func TestLineEndsHideNoReservedCode(t *testing.T) {
 func TestReturnedErrorDoesNotEndLikeARaisedOne(t *testing.T) {
 	engine, digest := NewEngine(), strings.Repeat("a1", 20)
 	for _, text := range []string{"'ERR declined script: " + digest + "'", `'ERR declined\nscript: ` + digest + "'", "string.rep('x', 4096 - 49) .. ' script: " + digest + " truncated'"} {
-		reply, hasFailed := runSource(engine, InlineLimits, "redis.call('SET', 'a', '1') return {err = "+text+"}")
+		reply, hasFailed := runSource(engine, untimedLimits, "redis.call('SET', 'a', '1') return {err = "+text+"}")
 		require.False(t, hasFailed)
 		require.True(t, strings.HasSuffix(reply, " script: "+digest+".\r\n"), reply)
 	}
