@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -18,10 +17,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
-
-// slotMovesVariable set to 1 enables the commands that move slots, with which a cluster grows online. It is off
-// because archives and feed consumers may not follow moves. Turn it on only in tests (journal/slot-moves.md).
-const slotMovesVariable = "LEASEKV_SLOT_MOVES"
 
 type shardFlags struct {
 	operatorFlags
@@ -41,7 +36,6 @@ func newShardCommand() *cobra.Command {
 		Long: `Move hash slots between shards, with their keys, holds, request IDs and expiry times.
 The change continues if the command ends, and running it again follows it; see leasekv plan.`,
 		Example: "  leasekv shard resize --seeds db1:8280 80\n  leasekv shard move --seeds db1:8280 --key card:42 --to 80",
-		Hidden:  os.Getenv(slotMovesVariable) != "1",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
@@ -69,9 +63,6 @@ type shardChange func(ctx context.Context, arguments []string, store *adminclien
 
 func (f *shardFlags) newChangeCommand(usage, description string, checkArguments cobra.PositionalArgs, change shardChange) *cobra.Command {
 	return f.newStoreCommand(usage, description, checkArguments, func(ctx context.Context, command *cobra.Command, store *adminclient.DocumentStore, _ *configuration.Document) error {
-		if os.Getenv(slotMovesVariable) != "1" {
-			return fmt.Errorf("slot moves are experimental, and need %s=1", slotMovesVariable)
-		}
 		if f.parallelism < 1 {
 			return fmt.Errorf("--parallel %d must be at least 1", f.parallelism)
 		}

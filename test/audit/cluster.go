@@ -164,7 +164,7 @@ func (c *cluster) loadCredentials() error {
 // runCommand runs a leasekv command on this cluster, and returns its standard output, also on an error.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.binary, slices.Concat(arguments, c.locationFlags)...)
-	command.Env = append(os.Environ(), "LEASEKV_USER="+c.user, "LEASEKV_SLOT_MOVES=1")
+	command.Env = append(os.Environ(), "LEASEKV_USER="+c.user)
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +17,6 @@ func TestUpgradedClusterIsAdoptedUnderLoad(t *testing.T) {
 	require.ErrorContains(t, err, "has no configuration group")
 	c.requireSuccess(current, "adopt")
 	c.requireSuccess(current, "member", "add", "--shard=0", "m5")
-	require.NoError(t, os.Setenv("LEASEKV_SLOT_MOVES", "1"))
 	c.requireSuccess(current, "shard", "move", "--slots=0-99", "--to=1")
 	crashMachines(c, machineNames...)
 	load.stopWorkers()

@@ -155,7 +155,7 @@ func writeFiles(target *simkernel.Machine, files map[string][]byte) {
 }
 
 func (r *run) startProgram(m *simkernel.Machine, environment []string, arguments ...string) *simkernel.Process {
-	return m.StartProcess(append([]string{simkernel.ProgramPath}, arguments...), append(environment, "HOME=/root", "LEASEKV_SLOT_MOVES=1"), r.program)
+	return m.StartProcess(append([]string{simkernel.ProgramPath}, arguments...), append(environment, "HOME=/root"), r.program)
 }
 
 func (r *run) startSupervisor(m *machine) {

@@ -92,7 +92,7 @@ func logNodeOutput(t testing.TB, directory supervisor.Directory) {
 func StartCommand(t testing.TB, arguments ...string) *supervisor.Process {
 	t.Helper()
 	command := exec.Command(GetBinary(t), arguments...)
-	command.Env = append(append(command.Environ(), FormatStateVariable(t), "LEASEKV_SLOT_MOVES=1"), listAdoptionVariables(t)...)
+	command.Env = append(append(command.Environ(), FormatStateVariable(t)), listAdoptionVariables(t)...)
 	process, err := supervisor.StartCommand(command)
 	require.NoError(t, err)
 	stopOnCleanup(t, process, arguments...)

@@ -5,7 +5,6 @@ Control: no slot moves.
 
 from __future__ import annotations
 
-import os
 import subprocess
 
 from clients_support import LocalCluster, get_source_directory
@@ -29,7 +28,6 @@ try {
 
 
 def check_writes(trial: Trial) -> str:
-    os.environ["LEASEKV_SLOT_MOVES"] = "1"
     cluster = LocalCluster(trial, "--shards=2", "--replicas=3")
     arguments = ["node", "--input-type=module", "-e", APPLICATION, str(cluster.list_ports()[0])]
     process = subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, cwd=get_source_directory() / "examples/clients/node")

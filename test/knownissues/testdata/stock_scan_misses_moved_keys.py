@@ -5,7 +5,6 @@ Control: the client starts after the move.
 
 from __future__ import annotations
 
-import os
 import subprocess
 
 from clients_support import LocalCluster, get_python_path
@@ -24,7 +23,6 @@ while sys.stdin.readline():
 
 
 def check_scan(trial: Trial) -> str:
-    os.environ["LEASEKV_SLOT_MOVES"] = "1"
     cluster = LocalCluster(trial, "--shards=1", "--replicas=3", "--profile=fixed-1s")
     if trial.is_control:
         cluster.run_command("shard", "resize", "2")
