@@ -18,6 +18,7 @@ type Backend interface {
 	// GetStatus sets Replica, Loop, Metrics and Counters. The server sets the other fields.
 	GetStatus(ctx context.Context) (adminapi.NodeStatus, error)
 	ListHotKeys(ctx context.Context) ([]traffic.HotKey, error)
+	MeasureSlots(ctx context.Context) (adminapi.ShardUsage, error)
 	AssignOrigin(ctx context.Context, request replica.OriginRequest) error
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error
 	ActivateNode(ctx context.Context) error

@@ -19,6 +19,7 @@ const healthTimeout = time.Second
 func (h *handler) addHealthRoutes() {
 	// Key names are often card numbers, so they need more than the role of a monitoring system.
 	h.routes.Handle("GET "+adminapi.HotKeysPath, HandleQuery(func(ctx context.Context) ([]traffic.HotKey, error) { return h.Backend.ListHotKeys(ctx) }))
+	h.addRoute(security.RoleReadOnly, "GET "+adminapi.UsagePath, HandleQuery(func(ctx context.Context) (adminapi.ShardUsage, error) { return h.Backend.MeasureSlots(ctx) }))
 	h.addRoute(security.RoleNone, "GET "+adminapi.LivenessPath, h.handleHealthCheck("live", func(*adminapi.NodeStatus) error { return nil }))
 	h.addRoute(security.RoleNone, "GET "+adminapi.ReadinessPath, h.handleHealthCheck("ready", health.CheckReady))
 }

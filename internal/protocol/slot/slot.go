@@ -20,12 +20,21 @@ var crcTables = func() (tables [8][256]uint16) {
 	return tables
 }()
 
-// ComputeSlot returns the slot of key. If the first "{" is followed by a "}" and the hash tag
-// between them is not empty, only the tag is hashed.
-func ComputeSlot(key []byte) int {
+// FindHashTag returns the bytes between the first "{" of key and the next "}", or nil if there are none.
+func FindHashTag(key []byte) []byte {
 	if start := bytes.IndexByte(key, '{'); start >= 0 {
 		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
-			key = key[start+1 : start+1+length]
+			return key[start+1 : start+1+length]
+		}
+	}
+	return nil
+}
+
+// ComputeSlot returns the slot of key. If it has a hash tag, only that is hashed.
+func ComputeSlot(key []byte) int {
+	if bytes.IndexByte(key, '{') >= 0 { // Most keys save the call.
+		if tag := FindHashTag(key); tag != nil {
+			key = tag
 		}
 	}
 	var crc uint16

@@ -106,16 +106,21 @@ func (s *State) visitNextRecord() (kind RecordKind, name []byte, valueSize int) 
 
 // isPurged reports whether a result of visitNextRecord is well-formed and in SlotPurging.
 func (s *State) isPurged(kind RecordKind, name []byte) bool {
-	number := slot.Count
+	number := findRecordSlot(kind, name)
+	return number < slot.Count && !s.slots.servesSlot(number) && s.slots.GetRun(number).State == SlotPurging
+}
+
+// findRecordSlot takes the key of a cell, or the paymentKey of a request. It returns slot.Count if that is malformed.
+func findRecordSlot(kind RecordKind, name []byte) int {
 	switch owner, hasOwner := getOwner(name); {
 	case kind == RecordKey:
-		number = slot.ComputeSlot(name)
+		return slot.ComputeSlot(name)
 	case kind == RecordHolds && hasOwner:
-		number = slot.ComputeSlot(owner)
+		return slot.ComputeSlot(owner)
 	case (kind == RecordPayment || kind == RecordRequest) && len(name) == len(paymentKey{}):
-		number = paymentKey(name).getSlot()
+		return paymentKey(name).getSlot()
 	}
-	return number < slot.Count && !s.slots.servesSlot(number) && s.slots.GetRun(number).State == SlotPurging
+	return slot.Count
 }
 
 func (s *State) purgeRecords(data []byte) (isValid bool) {

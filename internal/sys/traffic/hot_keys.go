@@ -87,25 +87,35 @@ func ListHotKeys(recorders ...*Recorder) []HotKey {
 
 func listHotKeys(now clock.Instant, recorders []*Recorder) []HotKey {
 	totals, sampleCounts := map[Key]HotKey{}, map[Key]int{}
+	for _, sample := range listSamples(now, recorders) {
+		total := totals[sample.Key]
+		totals[sample.Key] = HotKey{sample.Key, total.ReadRate + sample.ReadRate, total.WriteRate + sample.WriteRate}
+		sampleCounts[sample.Key]++
+	}
+	maps.DeleteFunc(totals, func(key Key, _ HotKey) bool { return sampleCounts[key] < minSampleCount })
+	return slices.SortedFunc(maps.Values(totals), CompareHotKeys)[:min(len(totals), MaxHotKeyCount)]
+}
+
+// ListSamples returns each recent sample with the rate that it stands for. The rules of ListHotKeys apply.
+func ListSamples(recorders ...*Recorder) []HotKey { return listSamples(readWallClock(), recorders) }
+
+func listSamples(now clock.Instant, recorders []*Recorder) (samples []HotKey) {
 	for _, recorder := range recorders {
 		period := recorder.getPeriod(now)
 		for _, sample := range recorder.samples[:min(recorder.sampleCount, sampleCapacity)] {
 			if age := now.Sub(sample.time); age < 0 || age > period {
 				continue
 			}
-			key := Key{KeyName(sample.prefix[:min(sample.size, MaxNameSize)]), int(sample.size), sample.checksum}
-			total := totals[key]
-			if total.Key = key; sample.kind == Write {
-				total.WriteRate += meanSampleInterval / period.Seconds()
+			listed := HotKey{Key: Key{KeyName(sample.prefix[:min(sample.size, MaxNameSize)]), int(sample.size), sample.checksum}}
+			if rate := meanSampleInterval / period.Seconds(); sample.kind == Write {
+				listed.WriteRate = rate
 			} else {
-				total.ReadRate += meanSampleInterval / period.Seconds()
+				listed.ReadRate = rate
 			}
-			totals[key] = total
-			sampleCounts[key]++
+			samples = append(samples, listed)
 		}
 	}
-	maps.DeleteFunc(totals, func(key Key, _ HotKey) bool { return sampleCounts[key] < minSampleCount })
-	return slices.SortedFunc(maps.Values(totals), CompareHotKeys)[:min(len(totals), MaxHotKeyCount)]
+	return samples
 }
 
 // getPeriod returns the time before now for which no sample has been overwritten, up to MaxSampleAge.
