@@ -115,6 +115,7 @@ func (r *Replica) admitCommand(write *writepolicy.Write, waiter WriteWaiter) err
 		return err
 	}
 	if write.Class == writepolicy.Bulk {
+		queue.pacer.AlignPauses(now, time.Duration(r.readWallTime())*time.Millisecond)
 		queue.pacer.RecordBulkWork(now, len(command)+copyWeight)
 	}
 	if write.Class == writepolicy.Payment {

@@ -1,6 +1,7 @@
 package writepolicy
 
 import (
+	"math"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -15,19 +16,28 @@ const (
 	quantumSize = 8 << 10
 	// The rates are in bytes a second.
 	minRate, initialRate, maxRate = 64 << 10, 256 << 10, 1 << 30
-	// A payment is late after baseLatencyFactor times the base latency plus latencyMargin.
-	baseLatencyFactor = 2
-	latencyMargin     = 3 * time.Millisecond
+	// A payment is late after baseLatencyFactor times the base latency plus a margin. That is the mean interval between
+	// payments, within these bounds, because a delay of the same length holds up more of them at a higher rate.
+	baseLatencyFactor    = 2
+	minMargin, maxMargin = 3 * time.Millisecond, 8 * time.Millisecond
 	// The base latency is the minimum, and rises by at most the elapsed time / baseRiseDivisor.
 	baseRiseDivisor = 4096
-	// The rate is multiplied for each entry of payments. It is constant when 0.7% of them are late.
-	lateFactor, timelyFactor = 0.75, 1 + 1.0/512
-	// startFactor replaces timelyFactor until the first late entry of a bulk load.
+	// A late entry of payments multiplies the rate by lateFactor. Timely ones raise it, so that it is constant when the late
+	// ones are about allowedLateFraction plus backgroundFactor times the fraction that is late without bulk work.
+	lateFactor                            = 0.75
+	allowedLateFraction, backgroundFactor = 0.007, 2
+	// startFactor multiplies the rate for each timely entry until the first late one of a bulk load.
 	startFactor = 1 + 1.0/32
 	// With under fullPaymentCount payments in countPeriod, bulk writes delay fewer of them, and wait less in proportion.
 	// The period outlasts a stall of the payments, which must not release the bulk writes.
 	fullPaymentCount = 400
 	countPeriod      = 4 * time.Second
+	// Bulk work does not pause below minPauseShare, where a pause would hold too few payments.
+	minPauseShare = 1.0 / 32
+	// An entry is stalled if it is late by more than stallDuration. Until the next one, delays are stallDelayFactor times as long.
+	// A stall limits the payments in flight, so each of its payments counts for stalledPaymentWeight.
+	stallDuration                          = 250 * time.Millisecond
+	stallDelayFactor, stalledPaymentWeight = 4, 8
 	// A quantum grows until its delay reaches minDelay, which is worth a wake-up. maxDelay is the mean after the largest writes.
 	minDelay, maxDelay = 100 * time.Microsecond, 4 * time.Second
 	// A bulk load has ended after idleTimeout without a write.
@@ -36,6 +46,9 @@ const (
 
 // Pacer limits the rate of a shard's Bulk writes while it commits payments. The zero value is ready for use.
 type Pacer struct {
+	pauseSchedule
+	background backgroundMeter
+
 	rate float64
 	// admittedSize counts toward the present quantum. paymentShare scales the delay after a full one.
 	admittedSize int
@@ -49,6 +62,7 @@ type Pacer struct {
 	paymentCount float64
 	paymentTime  clock.Instant
 	baseLatency  time.Duration
+	isStalled    bool
 }
 
 // IsOpen reports whether a bulk write may be admitted. Only AdvanceTime makes it true again.
@@ -56,18 +70,34 @@ func (p *Pacer) IsOpen() bool { return !p.isClosed }
 
 // RecordBulkWork charges an admitted write, or other work by its cost in bytes of writes. One that exceeds the quantum delays the next in proportion.
 func (p *Pacer) RecordBulkWork(now clock.Instant, size int) {
-	if p.rate == 0 || now.Sub(p.lastTime) >= idleTimeout {
+	if p.isIdle(now) {
 		p.rate, p.isStarting, p.admittedSize = initialRate, true, 0
 	}
 	p.lastTime = now
 	p.admittedSize += size
 	p.paymentShare = min(p.getPaymentCount(now)/fullPaymentCount, 1)
-	p.isClosed = p.admittedSize >= quantumSize && p.computeMeanDelay() >= minDelay.Seconds()
+	p.isClosed = p.admittedSize >= quantumSize && (p.computeMeanDelay() >= minDelay.Seconds() || p.skipPause(now) > now)
+}
+
+func (p *Pacer) isIdle(now clock.Instant) bool {
+	return p.rate == 0 || now.Sub(p.lastTime) >= idleTimeout
+}
+
+// skipPause returns the first time from instant at which a quantum may begin.
+func (p *Pacer) skipPause(instant clock.Instant) clock.Instant {
+	if p.paymentShare < minPauseShare {
+		return instant
+	}
+	return instant.Add(p.getPauseRemainder(instant))
 }
 
 // computeMeanDelay returns seconds.
 func (p *Pacer) computeMeanDelay() float64 {
-	return min(float64(p.admittedSize)/p.rate, maxDelay.Seconds()) * p.paymentShare
+	delay := min(float64(p.admittedSize)/p.rate, maxDelay.Seconds()) * p.paymentShare
+	if p.isStalled {
+		return stallDelayFactor * delay
+	}
+	return delay
 }
 
 // GetResumeTime returns when the next quantum begins at the present rate, which the payments until then still change.
@@ -77,7 +107,11 @@ func (p *Pacer) GetResumeTime() clock.Instant {
 	}
 	// The jitter separates the shards of a disk, whose bulk load has begun at the same time.
 	jitter := 0.5 + float64(uint64(p.lastTime)*0x9e3779b97f4a7c15>>54)/1024
-	return p.lastTime.Add(time.Duration(p.computeMeanDelay() * jitter * float64(time.Second)))
+	resumeTime := p.skipPause(p.lastTime.Add(time.Duration(p.computeMeanDelay() * jitter * float64(time.Second))))
+	if p.isStalled { // A stall has ended if no payment has followed it.
+		return min(resumeTime, max(p.paymentTime, p.lastTime).Add(countPeriod))
+	}
+	return resumeTime
 }
 
 // AdvanceTime begins the next quantum if it is due, and otherwise returns when it will be.
@@ -92,7 +126,15 @@ func (p *Pacer) AdvanceTime(now clock.Instant) clock.Instant {
 }
 
 // CountPayments takes the payments of an entry, after RecordLatency.
-func (p *Pacer) CountPayments(count int) { p.paymentCount += float64(count) }
+func (p *Pacer) CountPayments(count int) {
+	if p.isStalled {
+		count *= stalledPaymentWeight
+	}
+	p.paymentCount += float64(count)
+	if p.isClosed { // Payments that begin during a delay extend it.
+		p.paymentShare = max(p.paymentShare, min(p.paymentCount/fullPaymentCount, 1))
+	}
+}
 
 // RecordLatency takes the time from the append of an entry of payments until its apply.
 func (p *Pacer) RecordLatency(now clock.Instant, latency time.Duration) {
@@ -102,17 +144,35 @@ func (p *Pacer) RecordLatency(now clock.Instant, latency time.Duration) {
 	}
 	p.baseLatency = min(latency, p.baseLatency+max(now.Sub(p.paymentTime), 0)/baseRiseDivisor)
 	p.paymentCount, p.paymentTime = p.getPaymentCount(now), now
+	margin := min(max(time.Duration(float64(countPeriod)/max(p.paymentCount, 1)), minMargin), maxMargin)
+	excess := latency - baseLatencyFactor*p.baseLatency - margin
+	p.isStalled = excess > stallDuration
+	backgroundFraction := p.background.getLateFraction()
 	switch {
+	case !p.isStalled && p.isUndisturbed(now.Add(-latency)):
+		p.background.addSample(now, excess > 0, p.rate <= initialRate || p.isIdle(now))
 	case p.rate == 0:
-	case latency > baseLatencyFactor*p.baseLatency+latencyMargin:
-		p.rate, p.isStarting = max(p.rate*lateFactor, minRate), false
+	case p.isStalled:
+		p.multiplyRate(lateFactor)
+		p.isStarting = false
+	case excess > 0:
+		p.multiplyRate(math.Pow(lateFactor, 1-backgroundFraction))
+		p.isStarting = false
 	case p.IsOpen(): // The rate is not the limit, so this payment says nothing about a higher one.
 	case p.isStarting:
-		p.rate = min(p.rate*startFactor, maxRate)
+		p.multiplyRate(startFactor)
 	default:
-		p.rate = min(p.rate*timelyFactor, maxRate)
+		p.multiplyRate(math.Pow(lateFactor, -allowedLateFraction-backgroundFactor*backgroundFraction))
 	}
 }
+
+// isUndisturbed reports whether no bulk work has competed with an entry that was appended at appendTime.
+func (p *Pacer) isUndisturbed(appendTime clock.Instant) bool {
+	remainder := p.getPauseRemainder(appendTime)
+	return p.isIdle(appendTime) || remainder > 0 && remainder <= pauseDuration-drainDuration && appendTime.Sub(p.lastTime) >= drainDuration
+}
+
+func (p *Pacer) multiplyRate(factor float64) { p.rate = min(max(p.rate*factor, minRate), maxRate) }
 
 func (p *Pacer) getPaymentCount(now clock.Instant) float64 {
 	return p.paymentCount * min(max(1-float64(now.Sub(p.paymentTime))/float64(countPeriod), 0), 1)

@@ -1,6 +1,7 @@
 package writepolicy
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ type queueModel struct {
 	now      clock.Instant
 	capacity float64 // in bytes a second
 	freeTime clock.Instant
+	// getNoise, unless nil, returns the delay of a payment that bulk writes have not caused.
+	getNoise func() time.Duration
 }
 
 // runLoad offers bulk writes whenever the queue is below 100 ms, as the leader's window would admit them.
@@ -36,14 +39,64 @@ func (m *queueModel) runLoad(duration, paymentInterval time.Duration, writeSize 
 		}
 		if paymentInterval > 0 && elapsed%paymentInterval == 0 {
 			latency := time.Millisecond + m.freeTime.Sub(m.now)
-			m.pacer.RecordLatency(m.now, latency)
-			m.pacer.CountPayments(1)
+			m.recordPayment(latency)
 			if paymentCount++; latency > 10*time.Millisecond {
 				lateCount++
 			}
 		}
 	}
 	return float64(bulkSize) / duration.Seconds(), float64(lateCount) / float64(max(paymentCount, 1))
+}
+
+func (m *queueModel) recordPayment(latency time.Duration) {
+	if m.getNoise != nil {
+		latency += m.getNoise()
+	}
+	m.pacer.RecordLatency(m.now, latency)
+	m.pacer.CountPayments(1)
+}
+
+func TestPaymentsThatAreLateAnywayDoNotStarveBulkWrites(t *testing.T) {
+	for _, noiseFraction := range []float64{0.02, 0.1, 0.4} {
+		for _, paymentInterval := range []time.Duration{peakInterval, 10 * time.Millisecond, 50 * time.Millisecond} {
+			random := rand.New(rand.NewPCG(1, 2))
+			model := queueModel{capacity: 32 << 20, getNoise: func() time.Duration {
+				if random.Float64() < noiseFraction {
+					return 20 * time.Millisecond
+				}
+				return 0
+			}}
+			bulkRate, lateFraction := model.runLoad(2*time.Minute, paymentInterval, 16<<10)
+			require.Greater(t, bulkRate, model.capacity/10, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
+			require.Less(t, lateFraction, 0.02+noiseFraction, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
+		}
+	}
+}
+
+func TestShardsPauseAtTheSameWallTime(t *testing.T) {
+	const wallTime = 1_800_000_000*time.Second + 900*time.Millisecond
+	for _, uptime := range []time.Duration{time.Hour, 7*time.Hour + 333*time.Millisecond} {
+		var pacer Pacer
+		now := clock.Instant(uptime)
+		pacer.RecordLatency(now, time.Millisecond)
+		pacer.CountPayments(fullPaymentCount)
+		pacer.AlignPauses(now, wallTime)
+		pacer.RecordBulkWork(now, quantumSize)
+		require.Equal(t, 100*time.Millisecond, pacer.AdvanceTime(now).Sub(now))
+	}
+}
+
+// A stall lets few payments commit, which must not pass for a low rate of payments.
+func TestStalledPaymentsStopLargeWrites(t *testing.T) {
+	model := queueModel{capacity: 32 << 20}
+	model.runLoad(time.Second, time.Second, 0)
+	model.runLoad(5*time.Second, 0, 512<<10)
+	model.getNoise = func() time.Duration { return time.Second }
+	model.runLoad(time.Second, 50*time.Millisecond, 512<<10)
+	bulkRate, _ := model.runLoad(5*time.Second, 50*time.Millisecond, 512<<10)
+	require.Zero(t, bulkRate)
+	bulkRate, _ = model.runLoad(2*countPeriod, 0, 512<<10)
+	require.Greater(t, bulkRate, model.capacity/3, "the stall outlasts the payments")
 }
 
 func TestBulkWritesFillTheCapacityThatPaymentsLeave(t *testing.T) {
