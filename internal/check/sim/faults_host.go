@@ -30,17 +30,27 @@ func (i *faultGenerator) occupyHost(target *node, duration time.Duration) bool {
 	if i.random.drawBool(0.5) {
 		target.endProcess(exitKill, 0)
 	}
-	host, tickets := target.getHost(), make([]schedule.Ticket, 4)
-	for endTime := i.now + duration; i.now < endTime; i.runFor(min(endTime-i.now, schedule.RenewalInterval)) {
+	i.occupyHosts([]*node{target}, duration, func() { i.scheduleWrites(2, schedule.RenewalInterval) })
+	return true
+}
+
+// occupyHosts takes every turn on the hosts of nodes for duration, and calls onRenewal at each schedule.RenewalInterval.
+func (c *cluster) occupyHosts(nodes []*node, duration time.Duration, onRenewal func()) {
+	const ticketsPerHost = 4
+	var hosts []*schedule.Host
+	for _, n := range nodes {
+		hosts = append(hosts, n.getHost())
+	}
+	tickets := make([]schedule.Ticket, ticketsPerHost*len(hosts))
+	for endTime := c.now + duration; c.now < endTime; c.runFor(min(endTime-c.now, schedule.RenewalInterval)) {
 		for index := range tickets {
-			tickets[index].Submit(host, schedule.Request{Resource: schedule.Resource(index % 2), Concurrency: math.MaxInt})
+			tickets[index].Submit(hosts[index/ticketsPerHost], schedule.Request{Resource: schedule.Resource(index % 2), Concurrency: math.MaxInt})
 		}
-		i.scheduleWrites(2, schedule.RenewalInterval)
+		onRenewal()
 	}
 	for index := range tickets {
 		tickets[index].Release()
 	}
-	return true
 }
 
 // leaveMemoryForOneCopy makes target miss writes that the leader then compacts, and leaves it too little memory for a second

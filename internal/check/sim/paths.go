@@ -67,7 +67,7 @@ func listRequiredPaths() []Path {
 		raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryStarted, raft.EventAcknowledgedEntriesLost,
 		raft.EventFeatureVersionRaised, raft.EventUpgradeRequired, raft.EventDirectorySuperseded, raft.EventDirectoryRefused,
 		raft.EventRecoveryRequested, raft.EventRecoveryFinished, raft.EventMembershipChanged, raft.EventDriftExceeded,
-		raft.EventEntriesRelayed, raft.EventConfirmedByPeers, replica.EventStoredLogRead,
+		raft.EventEntriesRelayed, raft.EventConfirmedByPeers, replica.EventStoredLogRead, replica.EventAnsweredDuringLoad,
 	} {
 		paths = append(paths, getEventPath(kind))
 	}

@@ -25,6 +25,7 @@ var rareFaults = map[string]rareFault{
 	"named-log-released":   {1, (*faultGenerator).crashAfterServiceRestart},
 	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
 	"permit-reading-stale": {1, (*faultGenerator).pauseLeaderAfterClockReadings},
+	"preview-omits-log":    {1, (*faultGenerator).rollBackBesideWaitingHolders},
 	"promise-forgotten":    {1, (*faultGenerator).restartFollowersOfCutLeader},
 	"short-promise-stored": {FirstAdaptiveSeed, func(i *faultGenerator) {
 		i.findLeader().endProcess(exitKill, 0)
@@ -45,6 +46,30 @@ func (i *faultGenerator) dropStateBesideLongerLogs() {
 	}
 	i.checkConvergence()
 	i.leaveMemoryForOneCopy(i.listOtherNodes(i.findLeader())[0], i.scaleTimeout(2))
+	i.checkConvergence()
+}
+
+// rollBackBesideWaitingHolders restarts all nodes after a write that only a majority holds. One of those loses it in a
+// rollback, and the others wait for their turns to load until after the first election.
+func (i *faultGenerator) rollBackBesideWaitingHolders() {
+	leader := i.findLeader()
+	followers, holderCount := i.listOtherNodes(leader), len(i.nodes)/2
+	if holderCount == 0 {
+		return
+	}
+	rolledBack, image := followers[0], followers[0].captureMachineImage()
+	i.partitionSide(followers[holderCount:], never)
+	isAnswered := false
+	i.sendWrite(&writeAttempt{write: i.registerWrite(newSetCommand("x", []byte("held"))), node: leader, onReply: func(outcome, error) { isAnswered = true }})
+	i.runUntil(i.settings.RequestTimeout, func() bool { return isAnswered })
+	i.settings.SnapshotChunkSize = 1
+	for _, n := range i.nodes {
+		n.endProcess(exitPowerLoss, 0)
+	}
+	rolledBack.isDamaged = true
+	rolledBack.rollBackMachine(image)
+	i.healLinks()
+	i.occupyHosts(append(followers[1:holderCount:holderCount], leader), i.scaleTimeout(1.4), func() {})
 	i.checkConvergence()
 }
 

@@ -142,8 +142,8 @@ func (d *Detector) checkReport(replica Replica, peer raft.NodeID, own syncedBatc
 	}
 }
 
-func (d *Detector) finishReplay() {
-	d.initial.grantIndex = d.store.GetSyncedGrantIndex()
+func (d *Detector) finishReplay(grantIndex raft.Index) {
+	d.initial.grantIndex = grantIndex
 	for _, check := range d.replayChecks {
 		check()
 	}

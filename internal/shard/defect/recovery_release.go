@@ -6,4 +6,5 @@ package defect
 const (
 	StoredLogKeepsReplaced = false
 	DroppedStateUsed       = false
+	PreviewOmitsLog        = false
 )

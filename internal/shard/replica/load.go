@@ -14,12 +14,26 @@ import (
 // ErrLoading is the refusal of an operation that needs the stored state.
 var ErrLoading = errors.New("the node is still loading its data")
 
-// advanceLoad starts the load once the host's schedule admits it, and returns when it next has to run.
+// loadStep is the progress of a load. A small one skips loadReadingLog and loadWaiting.
+type loadStep uint8
+
+const (
+	loadNotStarted loadStep = iota
+	loadReadingLog
+	loadWaiting
+	loadBuildingState
+)
+
+// advanceLoad reads the log at once, and builds the state when the host's schedule admits that. It returns when it next has to run.
 func (r *Replica) advanceLoad() clock.Instant {
 	size := r.options.Store.GetStoredSize()
 	isAdmitted := !r.isBulk(size) || r.loadTicket.Submit(r.options.Host, r.describeLoad(size)) == schedule.Admitted
-	if isAdmitted && !r.hasLoadStarted {
-		r.hasLoadStarted = true
+	switch {
+	case r.loadStep == loadNotStarted && r.isBulk(size) && len(r.options.Members) > 1:
+		r.loadStep = loadReadingLog
+		r.previewLog()
+	case isAdmitted && (r.loadStep == loadNotStarted || r.loadStep == loadWaiting):
+		r.loadStep = loadBuildingState
 		r.loadState()
 	}
 	return r.loadTicket.GetSubmitTime(r.now)
@@ -89,7 +103,7 @@ func (r *Replica) IsLoaded() bool { return r.isLoaded }
 // RequireRecovery is that of raft.Core. During the load, it takes effect at the end.
 func (r *Replica) RequireRecovery(cause error) {
 	if !r.isLoaded {
-		r.reportedCopyCause = cause
+		r.reportedCopyCause, r.previewCore = cause, nil
 	} else if r.core.RequireRecovery() {
 		r.options.Logger.Warn("the node must recover from its peers", "cause", cause)
 	}
@@ -98,7 +112,7 @@ func (r *Replica) RequireRecovery(cause error) {
 func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes *hashHistory) {
 	r.loadTicket.Release()
 	r.state.Close()
-	r.state, r.isLoaded = state, true
+	r.state, r.isLoaded, r.previewCore = state, true, nil
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
 	r.core.RestoreCommit(r.options.Store.GetCommitAck())
 	r.restoreHashes(hashes)

@@ -135,8 +135,11 @@ type Replica struct {
 	policy  *leadership.Policy
 	state   *kv.State
 	// isLoaded is false until state and log have been read from storage.
-	isLoaded, hasLoadStarted bool
-	loadTicket               schedule.Ticket
+	isLoaded   bool
+	loadStep   loadStep
+	loadTicket schedule.Ticket
+	// previewCore, unless nil, answers probes during the load (load_preview.go).
+	previewCore *raft.Core
 	// isStateDropped is true while state is empty only to make room for a snapshot (receive_admission.go).
 	isStateDropped bool
 	// reportedCopyCause is that of a RequireRecovery during the load.
@@ -201,12 +204,9 @@ func New(options Options) *Replica {
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
 	r.state, r.onWritten = r.newState(), r.completeWrite
 	r.writes.admission.baseWindowSize = minWindowSize
-	r.core = raft.New(raft.Config{
-		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
-		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
-		Seed: options.Seed, DeferInterval: options.DeferInterval, Grant: r.newGrant(), OnEvent: r.reportEvent,
-		FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
-	}, options.Store.GetHardState(), options.Clock.Now())
+	config := r.newCoreConfig()
+	config.Lock, config.EarlierLocks, config.Grant, config.OnEvent = options.Store.GetLockID(), options.Store.ListEarlierLocks(), r.newGrant(), r.reportEvent
+	r.core = raft.New(config, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
 	r.policy = r.newPolicy()
 	r.deriveHistory()
@@ -214,6 +214,15 @@ func New(options Options) *Replica {
 	r.memoryGuard.updateLevel(nil, 0)
 	r.advanceLoad()
 	return r
+}
+
+// newCoreConfig returns the settings that have no effect outside a raft.Core.
+func (r *Replica) newCoreConfig() raft.Config {
+	options := &r.options
+	return raft.Config{
+		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
+		Seed: options.Seed, DeferInterval: options.DeferInterval, FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
+	}
 }
 
 func (r *Replica) newState() *kv.State { return r.shareState(kv.NewSeededState(r.random.Uint64())) }
@@ -236,6 +245,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 	r.receiveFollowerTime(message)
 	r.receiveWallTime(message)
 	r.core.HandleMessage(r.options.Clock.Now(), message)
+	r.answerDuringLoad(message)
 	switch message.Type {
 	case raft.MessageAppend:
 		r.receiveAgreedHash(message)

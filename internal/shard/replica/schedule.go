@@ -47,15 +47,15 @@ func (r *Replica) describeLoad(storedSize int64) schedule.Request {
 	}
 }
 
-// isInFirstMajority reports whether this node is the preferred leader, or among the first voters that complete its majority.
+// isInFirstMajority reports whether this node is the preferred leader, or among the voters after it that complete its
+// majority. The preferred leaders are spread over the machines, so these majorities are too.
 func (r *Replica) isInFirstMajority() bool {
-	members, preferred := r.options.Members, r.options.PreferredLeader
-	others := slices.DeleteFunc(slices.Clone(members), func(member raft.Member) bool { return member.IsLearner || member.ID == preferred })
-	neededCount := members.CountQuorum()
-	if members.IsVoter(preferred) {
-		neededCount--
+	voters := slices.DeleteFunc(slices.Clone(r.options.Members), func(member raft.Member) bool { return member.IsLearner })
+	findIndex := func(id raft.NodeID) int {
+		return slices.IndexFunc(voters, func(member raft.Member) bool { return member.ID == id })
 	}
-	return r.options.ID == preferred || others[:min(neededCount, len(others))].IsVoter(r.options.ID)
+	own, first := findIndex(r.options.ID), max(findIndex(r.options.PreferredLeader), 0)
+	return own >= 0 && (own-first+len(voters))%len(voters) < voters.CountQuorum()
 }
 
 // describeTransfer returns the request for sending or receiving the snapshot of chunk.

@@ -128,7 +128,7 @@ func TestLoadsThatAMajorityNeedsComeFirst(t *testing.T) {
 		r.route.ReportedLeader = reportedLeader
 		return r.describeLoad(1).Priority
 	}
-	for id, expected := range map[raft.NodeID]uint32{1: classLeaderlessLoad, 2: classMajorityLoad, 3: classMajorityLoad, 4: classLeaderlessLoad, 5: classMajorityLoad} {
+	for id, expected := range map[raft.NodeID]uint32{1: classLeaderlessLoad, 2: classMajorityLoad, 3: classLeaderlessLoad, 4: classLeaderlessLoad, 5: classMajorityLoad, 6: classMajorityLoad} {
 		require.Equal(t, expected, getPriority(id, raft.None), "node %d", id)
 		require.EqualValues(t, classLoad, getPriority(id, 6), "node %d", id)
 	}

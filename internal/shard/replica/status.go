@@ -120,7 +120,7 @@ func (r *Replica) GetStatus() Status {
 func logEvent(logger *slog.Logger, event raft.Event) {
 	level := slog.LevelInfo
 	switch event.Kind {
-	case EventStoredLogRead, raft.EventEntriesRelayed, raft.EventConfirmedByPeers, raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
+	case EventStoredLogRead, EventAnsweredDuringLoad, raft.EventEntriesRelayed, raft.EventConfirmedByPeers, raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
 		level = slog.LevelDebug
 	case EventStateDropped, raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
 		level = slog.LevelWarn

@@ -123,15 +123,21 @@ func (s *Store) NamesDetachedLog() bool {
 // ReleaseGrant syncs the replayed entries to the node's own log, and then calls done on the event loop.
 // If NamesGrant is true after LoadContents, the caller must wait for that before it acts on the contents.
 func (s *Store) ReleaseGrant(done func(error)) {
-	if observe := s.grants.onReplayed; observe != nil {
-		observe()
-	}
+	s.ReportReplay()
 	s.grants.onReleased = done
 	s.grants.advanceWrite()
 }
 
-// ObserveReplay makes ReleaseGrant call observe first, while GetSyncedGrantIndex is the end of the replayed entries.
-func (s *Store) ObserveReplay(observe func()) { s.grants.onReplayed = observe }
+// ObserveReplay sets the function that ReportReplay calls.
+func (s *Store) ObserveReplay(observe func(lastIndex raft.Index)) { s.grants.onReplayed = observe }
+
+// ReportReplay passes the end of the replayed entries of a grant, if there is one, to the observer. It runs on the event
+// loop, after a trusted PreviewContents and before LoadContents, or as the first step of ReleaseGrant.
+func (s *Store) ReportReplay() {
+	if g := &s.grants; g.onReplayed != nil && g.terms.ID != 0 {
+		g.onReplayed(g.lastIndex)
+	}
+}
 
 // GetSyncedGrantIndex returns the last consumed index of the grant that the last synced batch names, or 0 if that names none.
 // It must not be called during LoadContents.

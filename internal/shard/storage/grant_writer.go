@@ -54,7 +54,7 @@ type grantWriter struct {
 	// onReleased is the argument of ReleaseGrant.
 	onReleased func(error)
 	// onReplayed is the argument of ObserveReplay.
-	onReplayed func()
+	onReplayed func(lastIndex raft.Index)
 
 	buffer []byte
 	record grant.Record

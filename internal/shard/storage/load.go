@@ -35,45 +35,93 @@ func (s *Store) LoadContents(restoreChunks func(chunks [][]byte) error) (content
 	return contents, err
 }
 
-func (s *Store) readContents(restoreChunks func(chunks [][]byte) error) (Contents, error) {
+// storedLog is the part of a load that precedes the chunks of the snapshot.
+type storedLog struct {
+	names    []string
+	replay   *logReplay
+	contents Contents
+}
+
+// PreviewContents does the first part of LoadContents, which reads everything except the chunks of the snapshot. It blocks.
+// If isTrusted, LoadContents returns the same contents unless those chunks are damaged, and nothing suggests a rollback.
+func (s *Store) PreviewContents() (contents Contents, isTrusted bool, err error) {
+	if err := s.runUnlessClosed(s.readLog); err != nil {
+		return Contents{}, false, err
+	}
+	contents = s.loadedLog.contents
+	return contents, !s.needsRepair(s.loadedLog.replay) && !s.isRollbackSuspected && !contents.State.IsRecovering && !contents.State.IsRollbackSuspected, nil
+}
+
+func (s *Store) needsRepair(replay *logReplay) bool {
+	return s.manifest.Load().repairCause != "" || replay.damage != nil || replay.tailSegment == nil
+}
+
+// readLog sets s.loadedLog, unless that is set.
+func (s *Store) readLog() error {
+	if s.loadedLog != nil {
+		return nil
+	}
 	m := s.manifest.Load()
 	names, err := s.directory.List()
 	if err != nil {
-		return Contents{}, err
+		return err
 	}
-	var buffer loadBuffer
-	defer buffer.freeMemory()
-	replay, err := s.replayLog(m, &buffer)
+	replay, err := s.replayLog(m)
 	if err != nil {
-		return Contents{}, err
+		return err
 	}
 	if err := replay.recordIfDamage(s.checkUnlistedSegments(names, m)); err != nil {
+		return err
+	}
+	snapshot, err := s.readSnapshotMetadata(replay)
+	if err != nil {
+		return err
+	}
+	s.loadedLog = &storedLog{names: names, replay: replay}
+	return s.joinContents(s.loadedLog, snapshot)
+}
+
+// joinContents sets loaded.contents to snapshot and the entries that continue it.
+func (s *Store) joinContents(loaded *storedLog, snapshot raft.SnapshotMetadata) error {
+	m, replay, contents := s.manifest.Load(), loaded.replay, &loaded.contents
+	*contents = replay.buildContents(snapshot)
+	s.log.storedCommit = contents.Commit
+	if err := s.replayGrant(replay, contents); err != nil {
+		return err
+	}
+	if err := s.omitInvalidData(m, replay, contents); err != nil {
+		return err
+	}
+	if err := s.reloadUncommitted(contents); err != nil {
+		return err
+	}
+	if err := s.checkWriteTimes(replay, loaded.names); err != nil {
+		return err
+	}
+	if err := s.checkLogEndKept(replay); err != nil {
+		return err
+	}
+	s.restoreCommit(m, replay.last.commitAck, contents)
+	return nil
+}
+
+func (s *Store) readContents(restoreChunks func(chunks [][]byte) error) (Contents, error) {
+	if err := s.readLog(); err != nil {
 		return Contents{}, err
 	}
-	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunks)
+	loaded := s.loadedLog
+	s.loadedLog = nil
+	damage, err := s.restoreSnapshot(loaded.contents.Snapshot, restoreChunks)
+	if damage != nil {
+		loaded.replay.recordDamage(damage)
+		err = s.joinContents(loaded, raft.SnapshotMetadata{})
+	}
 	if err != nil {
 		return Contents{}, err
 	}
-	contents := replay.buildContents(snapshot)
-	s.log.storedCommit = contents.Commit
-	if err := s.replayGrant(replay, &contents); err != nil {
-		return Contents{}, err
-	}
-	if err := s.omitInvalidData(m, replay, &contents); err != nil {
-		return Contents{}, err
-	}
-	if err := s.reloadUncommitted(&contents); err != nil {
-		return Contents{}, err
-	}
-	if err := s.checkWriteTimes(replay, names); err != nil {
-		return Contents{}, err
-	}
-	if err := s.checkLogEndKept(replay); err != nil {
-		return Contents{}, err
-	}
-	s.restoreCommit(m, replay.last.commitAck, &contents)
+	m, names, replay, contents := s.manifest.Load(), loaded.names, loaded.replay, loaded.contents
 	s.setTruncatedFiles(names)
-	if s.manifest.Load().repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
+	if s.needsRepair(replay) {
 		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
 	} else {

@@ -25,23 +25,51 @@ func (s *Store) measureStoredSize(m *manifest, snapshotIndex raft.Index) (size i
 	return size
 }
 
-// restoreSnapshot delivers the snapshot that the newest batch names. If that is damaged, it records
+// readSnapshotMetadata returns the header of the snapshot that the newest batch names. If that is damaged, it records
 // the damage in replay and returns the zero value.
-func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreChunks func(chunks [][]byte) error) (raft.SnapshotMetadata, error) {
+func (s *Store) readSnapshotMetadata(replay *logReplay) (raft.SnapshotMetadata, error) {
 	position := replay.newest.snapshot
 	if position.Index == 0 || s.manifest.Load().isIndexInvalid(position.Index) {
 		return raft.SnapshotMetadata{}, nil
 	}
-	name := formatSnapshotName(position.Index)
-	reader, err := s.openSnapshotFile(name)
+	reader, err := s.openSnapshotAt(position)
 	if err != nil {
 		return raft.SnapshotMetadata{}, replay.recordIfDamage(err)
 	}
 	defer reader.Close()
-	if reader.metadata.Position != position {
-		replay.recordDamage(formatDamage("%s ends at %+v instead of %+v", name, reader.metadata.Position, position))
-		return raft.SnapshotMetadata{}, nil
+	return reader.metadata, nil
+}
+
+func (s *Store) openSnapshotAt(position raft.Position) (*SnapshotReader, error) {
+	name := formatSnapshotName(position.Index)
+	reader, err := s.openSnapshotFile(name)
+	if err == nil && reader.metadata.Position != position {
+		defer reader.Close()
+		return nil, formatDamage("%s ends at %+v instead of %+v", name, reader.metadata.Position, position)
 	}
+	return reader, err
+}
+
+// splitDamage returns err as its first result if it is damage, and otherwise as its second.
+func splitDamage(err error) (damage, other error) {
+	if isDamage(err) {
+		return err, nil
+	}
+	return nil, err
+}
+
+// restoreSnapshot delivers the chunks of snapshot, unless that is the zero value.
+func (s *Store) restoreSnapshot(snapshot raft.SnapshotMetadata, restoreChunks func(chunks [][]byte) error) (damage, err error) {
+	if snapshot.Index == 0 {
+		return nil, nil
+	}
+	reader, err := s.openSnapshotAt(snapshot.Position)
+	if err != nil {
+		return splitDamage(err)
+	}
+	defer reader.Close()
+	var buffer loadBuffer
+	defer buffer.freeMemory()
 	reader.records.buffer = buffer.selectBuffer(reader.records.size, reader.records.buffer)
 	var current, next [][]byte
 	var readErr, restoreErr error
@@ -54,16 +82,16 @@ func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreCh
 			}
 		})
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
-			return raft.SnapshotMetadata{}, replay.recordIfDamage(readErr)
+			return splitDamage(readErr)
 		}
 		if restoreErr != nil {
-			return raft.SnapshotMetadata{}, restoreErr
+			return nil, restoreErr
 		}
 		current, next = next, current
 	}
-	s.snapshots.addFile(snapshotFile{position, reader.records.size})
+	s.snapshots.addFile(snapshotFile{snapshot.Position, reader.records.size})
 	s.snapshotSize.Store(reader.records.size)
-	return reader.metadata, nil
+	return nil, nil
 }
 
 // ReadChunks returns the next chunks, up to about size bytes, in the memory of buffers. Its error is that of the ReadChunk after them.

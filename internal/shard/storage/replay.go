@@ -45,7 +45,9 @@ type logReplay struct {
 	tornStart, tornEnd int64
 }
 
-func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
+func (s *Store) replayLog(m *manifest) (*logReplay, error) {
+	var buffer loadBuffer
+	defer buffer.freeMemory()
 	replay := &logReplay{nextBatch: m.firstBatch, maxDataSize: s.options.MaxReplaySize}
 	for _, record := range m.segments {
 		header, err := s.readSegmentHeader(record.sequence)

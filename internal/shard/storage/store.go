@@ -148,6 +148,8 @@ type Store struct {
 	recordedEnd      LogEnd
 	recordedGrantEnd GrantEnd
 
+	// loadedLog is nil except between the two parts of a load.
+	loadedLog *storedLog
 	// commitAck and uncertainEnd are set by LoadContents.
 	commitAck      raft.Index
 	uncertainEnd   raft.Position
