@@ -59,11 +59,9 @@ func (s *State) applyRequest(prepared *preparedRequest, result *Result) {
 	s.feed.finishRecord(recorder)
 }
 
-// prepareCommands prepares the requests, and prefetches their IDs and the first key of each command.
-// It skips a malformed command, which ApplyCommand reports in its turn.
+// prepareCommands prepares the requests, and prefetches for all commands. It skips a malformed command, which ApplyCommand reports in its turn.
 func (s *State) prepareCommands(commands []batchCommand) {
-	var addresses prefetchList
-	keyHashes := make([]keyHash, 0, prefetchBatchSize)
+	var prefetch commandPrefetch
 	for i := range commands {
 		current := &commands[i]
 		if IsAnnotation(current.encoded) || DecodeCommand(current.encoded, &s.command) != nil || len(s.command.Keys) == 0 {
@@ -71,28 +69,10 @@ func (s *State) prepareCommands(commands []batchCommand) {
 		}
 		if current.isRequest = s.command.isValidRequest(); current.isRequest {
 			s.prepareRequest(&s.command, getOperation(s.command.Op).requestSign, &current.request)
-			addresses.addHome(&s.requests.index, s.requests.computeHash(current.request.digest))
-			keyHashes = append(keyHashes, current.request.keyHash)
+			prefetch.addRequest(s, &current.request)
 		} else {
-			keyHashes = append(keyHashes, s.keys.seed.computeHash(s.command.Keys[0]))
+			prefetch.addCommand(s, &s.command)
 		}
 	}
-	addresses.loadAll()
-	if s.hasPayments() {
-		s.prefetchPayments(commands)
-	}
-	s.keys.prefetchHashes(keyHashes)
-}
-
-// prefetchPayments prefetches the lookups by which debits and credits find that another command has used their ID.
-func (s *State) prefetchPayments(commands []batchCommand) {
-	var addresses prefetchList
-	for index := range commands {
-		if commands[index].isRequest {
-			s.addPaymentHomes(&addresses, &commands[index].request.requestName)
-		}
-		if index == prefetchBatchSize/2-1 || index == len(commands)-1 {
-			addresses.loadAll()
-		}
-	}
+	prefetch.loadAll(s)
 }

@@ -2,7 +2,7 @@ package kv
 
 import (
 	"fmt"
-	"slices"
+	"math/bits"
 )
 
 // A reference to a cell is its size class above positionBits bits of position.
@@ -32,8 +32,10 @@ func findSizeClass(size int) int {
 	if size <= maxLinearCellSize {
 		return (max(size-minCellSize, 0) + linearCellSizeStep - 1) / linearCellSizeStep
 	}
-	class, _ := slices.BinarySearch(cellSizes, size)
-	return class
+	// The highest bit selects the doubling, and the next two the step in it.
+	const linearClassCount = (maxLinearCellSize-minCellSize)/linearCellSizeStep + 1
+	doubling := bits.Len(uint(size-1)/maxLinearCellSize) - 1
+	return linearClassCount + 4*doubling + (size-1)>>doubling/(maxLinearCellSize/4)%4
 }
 
 func newCellReference(class, position int) reference {

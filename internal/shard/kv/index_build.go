@@ -2,16 +2,21 @@ package kv
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 )
 
-// One task of buildSegments partitions about entriesPerTask entries, or sorts segmentsPerTask segments.
+// One task of buildSegments partitions about entriesPerTask entries into groups of segments, or sorts one group. There are few
+// enough groups for the TLB, and each fits the second cache.
 const (
-	entriesPerTask  = 1 << 19
-	segmentsPerTask = 64
+	entriesPerTask       = 1 << 19
+	segmentsPerGroupBits = 4
+	segmentsPerGroup     = 1 << segmentsPerGroupBits
+	groupCapacity        = segmentsPerGroup * maxSegmentSize
 )
 
 // reserveDeferredEntries adds count entries to x.deferred, which the caller fills, and returns the position of the first.
@@ -60,7 +65,8 @@ func (x *hashIndex) buildSegments(runner parallel.Runner, isDuplicate func(first
 	entries := viewEntries(&deferred)[:x.deferredCount]
 	*x = hashIndex{memory: x.memory, directoryWindow: x.directoryWindow}
 	if len(entries) > computeEntryLimit(maxSegmentSize) {
-		entries = slices.Concat(x.partitionEntries(runner, entries), x.sortSegments(runner, isDuplicate))
+		groupSizes, unplaced := x.partitionEntries(runner, entries)
+		entries = slices.Concat(unplaced, x.sortSegments(runner, groupSizes, isDuplicate))
 	}
 	for _, entry := range entries {
 		for other := range x.findReferences(entry.getHash()) {
@@ -73,42 +79,60 @@ func (x *hashIndex) buildSegments(runner parallel.Runner, isDuplicate func(first
 	return 0, false
 }
 
-// sortSegments moves the entries that partitionEntries has stored to their positions. It returns those that found no
-// space, and all of a segment with a duplicate.
-func (x *hashIndex) sortSegments(runner parallel.Runner, isDuplicate func(first, second reference) bool) []indexEntry {
-	remaining := make([][]indexEntry, roundUp(len(x.entryCounts), segmentsPerTask)/segmentsPerTask)
-	runner.RunTasks(len(remaining), func(task int) {
-		var buffer [maxSegmentSize]indexEntry
-		for number := task * segmentsPerTask; number < min((task+1)*segmentsPerTask, len(x.entryCounts)); number++ {
-			sorted := x.takeSortedEntries(number, &buffer)
-			if !containsDuplicate(sorted, isDuplicate) {
-				sorted = x.fillSegment(newSegmentPointer(number, x.depth.value), sorted)
+// sortSegments moves the entries that partitionEntries has stored to their positions. groupSizes is its result. It returns the entries
+// that found no space, and all of a segment with a duplicate.
+func (x *hashIndex) sortSegments(runner parallel.Runner, groupSizes []int, isDuplicate func(first, second reference) bool) []indexEntry {
+	remaining := make([][]indexEntry, len(groupSizes))
+	runner.RunTasks(len(remaining), func(group int) {
+		firstNumber, segmentCount := group*segmentsPerGroup, min(segmentsPerGroup, len(x.entryCounts))
+		buffer := groupBuffers.Get().(*groupBuffer)
+		defer groupBuffers.Put(buffer)
+		stored := x.entries[firstNumber*maxSegmentSize:][:groupSizes[group]]
+		sorted := x.sortGroup(stored, buffer)
+		clear(stored)
+		for number := firstNumber; number < firstNumber+segmentCount; number++ {
+			count, _ := slices.BinarySearchFunc(sorted, number+1, func(entry indexEntry, number int) int {
+				return int(entry.getHash()>>(hashBits-x.depth.value)) - number
+			})
+			unplaced := sorted[:count]
+			if sorted = sorted[count:]; !containsDuplicate(unplaced, isDuplicate) {
+				unplaced = x.fillSegment(newSegmentPointer(number, x.depth.value), unplaced)
 			}
-			remaining[task] = append(remaining[task], sorted...)
+			remaining[group] = append(remaining[group], unplaced...)
 		}
 	})
 	return slices.Concat(remaining...)
 }
 
-// takeSortedEntries empties a segment that partitionEntries has filled, and returns its entries in
-// buffer, sorted by hash. A counting sort by home position leaves little for the insertion sort.
-func (x *hashIndex) takeSortedEntries(number int, buffer *[maxSegmentSize]indexEntry) []indexEntry {
-	unsorted := x.entries[number*maxSegmentSize:][:x.entryCounts[number]]
-	var starts [maxSegmentSize + 1]uint16
+// groupBuffer holds the entries of a group during sortGroup, and the start of those with each prefix.
+type groupBuffer struct {
+	entries [groupCapacity]indexEntry
+	starts  [2*groupCapacity + 1]uint32
+}
+
+var groupBuffers = sync.Pool{New: func() any { return new(groupBuffer) }}
+
+// sortGroup returns the entries of one group in buffer, sorted by hash. A counting sort leaves little for the insertion sort.
+func (x *hashIndex) sortGroup(unsorted []indexEntry, buffer *groupBuffer) []indexEntry {
+	const prefixCount = len(buffer.starts) - 1
+	// A prefix is the bits after those that select the group.
+	skippedBits, shift := x.countGroupBits(), 64-bits.TrailingZeros(uint(prefixCount))
+	starts := &buffer.starts
+	clear(starts[:])
 	for _, entry := range unsorted {
-		starts[x.computeHome(entry.getHash(), x.depth.value)+1]++
+		starts[entry<<skippedBits>>shift+1]++
 	}
-	var total uint16
-	for home, count := range &starts {
+	var total uint32
+	for prefix, count := range starts {
 		total += count
-		starts[home] = total
+		starts[prefix] = total
 	}
 	for _, entry := range unsorted {
-		start := &starts[x.computeHome(entry.getHash(), x.depth.value)]
-		buffer[*start] = entry
+		start := &starts[entry<<skippedBits>>shift]
+		buffer.entries[*start] = entry
 		*start++
 	}
-	sorted := buffer[:len(unsorted)]
+	sorted := buffer.entries[:len(unsorted)]
 	for end, entry := range sorted {
 		position := end
 		for ; position > 0 && sorted[position-1] > entry; position-- {
@@ -116,9 +140,12 @@ func (x *hashIndex) takeSortedEntries(number int, buffer *[maxSegmentSize]indexE
 		}
 		sorted[position] = entry
 	}
-	clear(unsorted)
-	x.entryCounts[number] = 0
 	return sorted
+}
+
+// countGroupBits returns the number of leading bits of an entry that select its group.
+func (x *hashIndex) countGroupBits() uint32 {
+	return max(x.depth.value, segmentsPerGroupBits) - segmentsPerGroupBits
 }
 
 func containsDuplicate(sorted []indexEntry, isDuplicate func(first, second reference) bool) bool {
@@ -146,9 +173,9 @@ func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (re
 	return sorted[count:]
 }
 
-// partitionEntries gives the empty index x enough segments for entries, and copies each entry to
-// the start of its segment, unsorted. It returns those that found no space.
-func (x *hashIndex) partitionEntries(runner parallel.Runner, entries []indexEntry) []indexEntry {
+// partitionEntries gives the empty index x enough segments for entries, and copies each entry to the start of the memory of its
+// group, unsorted. It returns the size of each group, and the entries that found no space.
+func (x *hashIndex) partitionEntries(runner parallel.Runner, entries []indexEntry) (groupSizes []int, unplaced []indexEntry) {
 	for len(entries)>>x.depth.value > computeEntryLimit(maxSegmentSize) {
 		x.depth.setValue(x.depth.value + 1)
 	}
@@ -158,34 +185,35 @@ func (x *hashIndex) partitionEntries(runner parallel.Runner, entries []indexEntr
 		x.directory[number] = newSegmentPointer(number, x.depth.value)
 	}
 	x.growMemory()
-	parts, shift := slices.Collect(slices.Chunk(entries, entriesPerTask)), hashBits-x.depth.value
-	// positions holds, for each part and segment, first the number of its entries and then the position of the next.
-	positions := make([][]int32, len(parts))
+	groupSizes = make([]int, 1<<x.countGroupBits())
+	parts, shift, capacity := slices.Collect(slices.Chunk(entries, entriesPerTask)), hashBits-x.countGroupBits(), len(x.entryCounts)*maxSegmentSize/len(groupSizes)
+	// positions holds, for each part and group, first the number of its entries and then the position of the next.
+	positions := make([][]int, len(parts))
 	runner.RunTasks(len(parts), func(task int) {
-		positions[task] = make([]int32, len(x.entryCounts))
+		counts := make([]int, len(groupSizes))
 		for _, entry := range parts[task] {
-			positions[task][entry.getHash()>>shift]++
+			counts[entry.getHash()>>shift]++
 		}
+		positions[task] = counts
 	})
-	for number := range x.entryCounts {
-		var total int32
+	for group := range groupSizes {
+		total := 0
 		for _, counts := range positions {
-			counts[number], total = total, total+counts[number]
+			counts[group], total = total, total+counts[group]
 		}
-		x.entryCounts[number] = uint16(min(total, maxSegmentSize))
+		groupSizes[group] = min(total, capacity)
 	}
 	runner.RunTasks(len(parts), func(task int) {
-		remaining := parts[task][:0]
+		remaining, next, target := parts[task][:0], positions[task], x.entries
 		for _, entry := range parts[task] {
-			number := int(entry.getHash() >> shift)
-			if position := &positions[task][number]; *position < maxSegmentSize {
-				x.entries[number*maxSegmentSize+int(*position)] = entry
-				*position++
+			if group := int(entry.getHash() >> shift); next[group] < capacity {
+				target[group*capacity+next[group]] = entry
+				next[group]++
 			} else {
 				remaining = append(remaining, entry)
 			}
 		}
 		parts[task] = remaining
 	})
-	return slices.Concat(parts...)
+	return groupSizes, slices.Concat(parts...)
 }

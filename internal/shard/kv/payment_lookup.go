@@ -79,13 +79,6 @@ func (s *State) loadPayment(name requestName, stored *storedPayment) (found bool
 	return found
 }
 
-// addPaymentHomes adds the two index entries at which loadPayment begins.
-func (s *State) addPaymentHomes(addresses *prefetchList, name *requestName) {
-	key := name.computeRecordKey()
-	addresses.addHome(&s.payments.index, s.payments.seed.computeHash(key[:]))
-	addresses.addHome(&s.holds.index, s.holds.seed.computeHash(s.holds.formatNodeKey(name.owner, 0, 0)))
-}
-
 func (s *State) hasPayments() bool { return s.holds.live.count+s.payments.live.count > 0 }
 
 func (r *request) convertToPayment(key []byte, p *payment) {

@@ -8,7 +8,7 @@ const (
 	cacheLineSize     = 64
 )
 
-// prefetchList collects two addresses for each lookup of a batch. Go has no prefetch instruction,
+// prefetchList collects two addresses for each lookup, and loads them when it is full. Go has no prefetch instruction,
 // but the processor overlaps the cache misses of a loop that holds nothing except loads.
 type prefetchList struct {
 	addresses [2 * prefetchBatchSize]*byte
@@ -16,6 +16,9 @@ type prefetchList struct {
 }
 
 func (l *prefetchList) addPair(first, second *byte) {
+	if l.count == len(l.addresses) {
+		l.loadAll()
+	}
 	l.addresses[l.count], l.addresses[l.count+1] = first, second
 	l.count += 2
 }
@@ -57,12 +60,18 @@ func (t *keyTable) prefetchHashes(hashes []keyHash) {
 		addresses.addHome(&t.index, hash)
 	}
 	addresses.loadAll()
+	addresses.addRecords(t, hashes)
+	addresses.loadAll()
+}
+
+// addRecords adds the first record with each of hashes. Their index entries should be loaded.
+func (l *prefetchList) addRecords(t *keyTable, hashes []keyHash) {
 	for _, hash := range hashes {
 		for target := range t.index.findReferences(hash) {
-			cell := t.cells.getCell(target)
-			addresses.addPair(&cell[0], &cell[min(len(cell), cacheLineSize)-1])
+			if cell := t.cells.getCell(target); cell != nil {
+				l.addPair(&cell[0], &cell[min(len(cell), 2*cacheLineSize)-1])
+			}
 			break
 		}
 	}
-	addresses.loadAll()
 }

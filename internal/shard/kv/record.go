@@ -55,6 +55,11 @@ type keyContents struct {
 
 func (r *keyRecord) isExpired(now raft.LogTime) bool { return r.expiry != noExpiry && r.expiry <= now }
 
+// isWithinKeyLimits reports whether a client could have stored r.
+func (r *keyRecord) isWithinKeyLimits() bool {
+	return len(r.key) <= MaxKeySize && len(r.value) <= MaxValueSize
+}
+
 func (r *keyRecord) getAttributes() []byte {
 	end := len(r.encoded) - len(r.value) - len(r.key)
 	return r.encoded[end-int(r.descriptor%attributeSizeLimit) : end]

@@ -29,10 +29,10 @@ type scannedChunk struct {
 
 // scannedRecord is a keyRecord, a request, or any other whole element.
 type scannedRecord struct {
-	start, end int
+	start, end uint32
 	hash       uint64
-	// target is the memory that the second pass has assigned.
-	target reference
+	// entry is the index entry of a keyRecord without its reference, or else the reference that the second pass has given a request.
+	entry indexEntry
 }
 
 // recordRun is the records from start to end of a scannedChunk, whose recordShape is equal.
@@ -46,6 +46,8 @@ type recordRun struct {
 	// firstEntry is the position of the first record among the deferred entries of its index. isStored is false if it has none.
 	firstEntry int
 	isStored   bool
+	// firstCell is that of the first keyRecord. The others follow it.
+	firstCell reference
 }
 
 // recordShape holds all that the totals of a table distinguish in a record.
@@ -69,7 +71,7 @@ func (s *State) RestoreChunks(data [][]byte, runner parallel.Runner) error {
 		s.scannedChunks = append(s.scannedChunks, scannedChunk{})
 	}
 	chunks, wasComplete := s.scannedChunks[:len(data)], s.lastRestored == RecordTrailer
-	runner.RunTasks(len(chunks), func(index int) { chunks[index].scanElements(data[index]) })
+	runner.RunTasks(len(chunks), func(index int) { chunks[index].scanElements(data[index], s) })
 	for index := range chunks {
 		if err := s.reserveRuns(&chunks[index]); err != nil {
 			return err
@@ -85,12 +87,17 @@ func (s *State) RestoreChunks(data [][]byte, runner parallel.Runner) error {
 	return s.buildIndexes(runner)
 }
 
-func (c *scannedChunk) scanElements(data []byte) {
+// scanElements reads only the hash seeds of s.
+func (c *scannedChunk) scanElements(data []byte, s *State) {
 	c.data, c.records, c.runs = data, c.records[:0], c.runs[:0]
 	reader := wire.NewReader(data)
 	var record Record
 	for reader.Len() > 0 {
 		start := len(data) - reader.Len()
+		if end := c.scanKeys(start, s.keys.seed); end > start {
+			reader.ReadFixed(end - start)
+			continue
+		}
 		record.Kind, record.holdCount = RecordKind(reader.ReadFixed(1)[0]), 0
 		count := readElement(&reader, data[start+1:], &record)
 		switch {
@@ -100,13 +107,23 @@ func (c *scannedChunk) scanElements(data []byte) {
 				c.addRequest(&record, len(data)-reader.Len())
 			}
 		case record.Kind.isTableKind():
-			c.addTableRecord(&record, start+1)
+			c.addTableRecord(record.Kind, &record.stored, start+1, s.getTable(record.Kind).seed).holdCount += record.holdCount
 		default:
 			c.runs = append(c.runs, recordRun{recordShape: recordShape{kind: record.Kind}, start: len(c.records), end: len(c.records) + 1})
-			c.records = append(c.records, scannedRecord{start: start, end: len(data) - reader.Len()})
+			c.records = append(c.records, scannedRecord{start: uint32(start), end: uint32(len(data) - reader.Len())})
 		}
 	}
 	c.err = reader.Err()
+}
+
+// scanKeys adds the valid elements of kind RecordKey from offset on, which are most of a snapshot, and returns their end.
+func (c *scannedChunk) scanKeys(offset int, seed hashSeed) int {
+	var stored keyRecord
+	for offset < len(c.data) && RecordKind(c.data[offset]) == RecordKey && stored.decodeRecord(c.data[offset+1:]) && stored.isWithinKeyLimits() {
+		c.addTableRecord(RecordKey, &stored, offset+1, seed)
+		offset += 1 + len(stored.encoded)
+	}
+	return offset
 }
 
 // addRecord appends a record to the last run, or to a new one if that has another shape.
@@ -120,20 +137,21 @@ func (c *scannedChunk) addRecord(shape recordShape, record scannedRecord) *recor
 	return run
 }
 
-func (c *scannedChunk) addTableRecord(record *Record, start int) {
-	stored := &record.stored
+func (c *scannedChunk) addTableRecord(kind RecordKind, stored *keyRecord, start int, seed hashSeed) *recordRun {
 	summary, class := summarizeRecord(stored), stored.findCellClass()
-	run := c.addRecord(recordShape{record.Kind, class, stored.expiry}, scannedRecord{start: start, end: start + len(stored.encoded), hash: summary.hash})
+	run := c.addRecord(recordShape{kind, class, stored.expiry}, scannedRecord{
+		start: uint32(start), end: uint32(start + len(stored.encoded)), hash: summary.hash, entry: indexEntry(seed.computeHash(stored.key)) << hashShift,
+	})
 	run.addTotals(summary)
 	run.checksumUsage += stored.computeChecksumUsage(newCellReference(class, 0))
-	run.holdCount += record.holdCount
 	run.hasExtendedAttributes = run.hasExtendedAttributes || stored.descriptor != 0 && hasExtendedAttributes(stored.getAttributes())
+	return run
 }
 
 func (c *scannedChunk) addRequest(record *Record, end int) {
 	encoded := record.stored.encoded
 	hash := xxhash.Sum64(encoded)
-	run := c.addRecord(recordShape{kind: RecordRequest, expiry: record.Time}, scannedRecord{start: end - len(encoded), end: end, hash: hash})
+	run := c.addRecord(recordShape{kind: RecordRequest, expiry: record.Time}, scannedRecord{start: uint32(end - len(encoded)), end: uint32(end), hash: hash})
 	run.addTotals(summarizeRequest(hash, record.Time))
 }
 
@@ -169,7 +187,7 @@ func (t *keyTable) reserveRun(run *recordRun, chunk *scannedChunk) {
 	t.lockReaders()
 	records := chunk.records[run.start:run.end]
 	first := t.cells.allocateCells(run.class, len(records))
-	records[0].target, run.firstEntry, run.isStored = first, t.index.reserveDeferredEntries(len(records)), true
+	run.firstCell, run.firstEntry, run.isStored = first, t.index.reserveDeferredEntries(len(records)), true
 	t.checksumUsage += run.checksumUsage
 	var record keyRecord
 	if len(t.slotCounters) == 0 && (t.deadlines == nil || run.expiry == noExpiry) {
@@ -187,7 +205,7 @@ func (t *keyTable) reserveRun(run *recordRun, chunk *scannedChunk) {
 func (t *requestTable) reserveRun(run *recordRun, records []scannedRecord) {
 	queue := t.selectQueue(run.expiry)
 	for index := range records {
-		records[index].target = t.reserveRequest(queue, records[index].end-records[index].start)
+		records[index].entry = indexEntry(t.reserveRequest(queue, int(records[index].end-records[index].start)))
 	}
 	t.extendLiveRange(queue, run.expiry, run.totals)
 	run.firstEntry = t.index.reserveDeferredEntries(len(records))
@@ -207,13 +225,17 @@ func (s *State) copyRuns(chunk *scannedChunk) {
 
 func (t *keyTable) copyRun(run *recordRun, chunk *scannedChunk) {
 	records, entries := chunk.records[run.start:run.end], viewEntries(&t.index.deferred)[run.firstEntry:]
-	first := records[0].target
-	var record keyRecord
+	size := cellSizes[run.class]
+	cells := t.cells.arrays[run.class].memory.data[run.firstCell.getPosition()*size:]
 	for index := range records {
-		cell := first + reference(index)
-		record.decodeRecord(chunk.getEncoding(&records[index]))
-		record.writeCell(t.cells.getCell(cell), records[index].hash)
-		entries[index] = newIndexEntry(t.seed.computeHash(record.key), cell)
+		scanned := &records[index]
+		// Only a large record can have a large value, whose cell needs more than the encoding.
+		record := keyRecord{encoded: chunk.getEncoding(scanned)}
+		if len(record.encoded) > maxSmallValueSize {
+			record.decodeRecord(record.encoded)
+		}
+		record.writeCell(cells[index*size:][:size], scanned.hash)
+		entries[index] = newIndexEntry(scanned.entry.getHash(), run.firstCell+reference(index))
 	}
 }
 
@@ -221,6 +243,6 @@ func (t *requestTable) copyRun(run *recordRun, chunk *scannedChunk) {
 	records, entries := chunk.records[run.start:run.end], viewEntries(&t.index.deferred)[run.firstEntry:]
 	for index := range records {
 		record := &records[index]
-		entries[index] = t.writeRequest(record.target, chunk.getEncoding(record), record.hash)
+		entries[index] = t.writeRequest(record.entry.getReference(), chunk.getEncoding(record), record.hash)
 	}
 }

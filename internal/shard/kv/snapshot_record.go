@@ -123,7 +123,7 @@ func (r *Record) readTableRecord(reader *wire.Reader, unread []byte) {
 	switch r.Time = stored.expiry; {
 	case !isValid:
 	case r.Kind == RecordKey || r.Kind == recordExpiredKey:
-		r.Key, r.Value, isValid = stored.key, stored.value, len(stored.key) <= MaxKeySize && len(stored.value) <= MaxValueSize
+		r.Key, r.Value, isValid = stored.key, stored.value, stored.isWithinKeyLimits()
 	case r.Kind == RecordPayment:
 		isValid = len(stored.key) == len(paymentKey{}) && r.GetSlot() < slot.Count
 	default:
