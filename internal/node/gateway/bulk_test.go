@@ -60,7 +60,7 @@ func TestLargeReadsWaitWhilePaymentsAreLate(t *testing.T) {
 	sendRead(simulated.clients[1].session, windowSize)
 	sendRead(simulated.clients[2].session, 10)
 	for range 10 {
-		b.bulkReads.recordPayment(b.coarseTime, time.Second)
+		b.bulkReads.recordPayment(b.coarseTime, 100*time.Millisecond)
 	}
 	simulated.advanceTime(100 * time.Millisecond)
 	require.Equal(t, 1, shard.main.router.CountUnsent(routing.Read))

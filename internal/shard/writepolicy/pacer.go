@@ -23,9 +23,12 @@ const (
 	// The base latency is the minimum, and rises by at most the elapsed time / baseRiseDivisor.
 	baseRiseDivisor = 4096
 	// A late entry of payments multiplies the rate by lateFactor. Timely ones raise it, so that it is constant when the late
-	// ones are about allowedLateFraction plus backgroundFactor times the fraction that is late without bulk work.
-	lateFactor                            = 0.75
-	allowedLateFraction, backgroundFactor = 0.007, 2
+	// ones are about an allowed fraction plus backgroundFactor times the fraction that is late without bulk work.
+	lateFactor, backgroundFactor = 0.75, 2
+	// The allowed fraction is one payment in lateInterval, within these bounds. The rate thus rises as fast beside few
+	// payments as beside many.
+	lateInterval                           = 400 * time.Millisecond
+	minAllowedFraction, maxAllowedFraction = 0.007, 0.05
 	// startFactor multiplies the rate for each timely entry until the first late one of a bulk load.
 	startFactor = 1 + 1.0/32
 	// With under fullPaymentCount payments in countPeriod, bulk writes delay fewer of them, and wait less in proportion.
@@ -144,8 +147,8 @@ func (p *Pacer) RecordLatency(now clock.Instant, latency time.Duration) {
 	}
 	p.baseLatency = min(latency, p.baseLatency+max(now.Sub(p.paymentTime), 0)/baseRiseDivisor)
 	p.paymentCount, p.paymentTime = p.getPaymentCount(now), now
-	margin := min(max(time.Duration(float64(countPeriod)/max(p.paymentCount, 1)), minMargin), maxMargin)
-	excess := latency - baseLatencyFactor*p.baseLatency - margin
+	paymentInterval := time.Duration(float64(countPeriod) / max(p.paymentCount, 1))
+	excess := latency - baseLatencyFactor*p.baseLatency - min(max(paymentInterval, minMargin), maxMargin)
 	p.isStalled = excess > stallDuration
 	backgroundFraction := p.background.getLateFraction()
 	switch {
@@ -162,7 +165,8 @@ func (p *Pacer) RecordLatency(now clock.Instant, latency time.Duration) {
 	case p.isStarting:
 		p.multiplyRate(startFactor)
 	default:
-		p.multiplyRate(math.Pow(lateFactor, -allowedLateFraction-backgroundFactor*backgroundFraction))
+		allowedFraction := min(max(float64(paymentInterval)/float64(lateInterval), minAllowedFraction), maxAllowedFraction)
+		p.multiplyRate(math.Pow(lateFactor, -allowedFraction-backgroundFactor*backgroundFraction))
 	}
 }
 

@@ -57,7 +57,7 @@ func (m *queueModel) recordPayment(latency time.Duration) {
 }
 
 func TestPaymentsThatAreLateAnywayDoNotStarveBulkWrites(t *testing.T) {
-	for _, noiseFraction := range []float64{0.02, 0.1, 0.4} {
+	for _, noiseFraction := range []float64{0.01, 0.1, 0.4} {
 		for _, paymentInterval := range []time.Duration{peakInterval, 10 * time.Millisecond, 50 * time.Millisecond} {
 			random := rand.New(rand.NewPCG(1, 2))
 			model := queueModel{capacity: 32 << 20, getNoise: func() time.Duration {
@@ -67,8 +67,8 @@ func TestPaymentsThatAreLateAnywayDoNotStarveBulkWrites(t *testing.T) {
 				return 0
 			}}
 			bulkRate, lateFraction := model.runLoad(2*time.Minute, paymentInterval, 16<<10)
-			require.Greater(t, bulkRate, model.capacity/10, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
-			require.Less(t, lateFraction, 0.02+noiseFraction, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
+			require.Greater(t, bulkRate, model.capacity/3, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
+			require.Less(t, lateFraction, maxAllowedFraction+noiseFraction, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
 		}
 	}
 }
