@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -52,6 +55,7 @@ of its steps the loss of one zone would leave a shard without a majority.`,
 	command.AddCommand(f.newZoneCommands()...)
 	command.AddCommand(f.newNodeCommands()...)
 	command.AddCommand(f.newClusterCommands()...)
+	command.AddCommand(f.newSpareCommand())
 	return command
 }
 
@@ -141,16 +145,44 @@ func (f *memberFlags) newZoneCommands() []*cobra.Command {
 func (f *memberFlags) newPlanCommand(usage, description string, checkArguments cobra.PositionalArgs, fillPlan planFunc) *cobra.Command {
 	return &cobra.Command{Use: usage, Short: description, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
 		return f.applyChange(command, func(plan *member.Plan, cluster *topology.Cluster) error {
-			machines, err := parseMachines(arguments, func(machine topology.Machine) (topology.Machine, error) {
-				machine.ListenHost = f.listenHost
-				return plan.ResolveMachine(machine)
-			})
+			machines, err := f.resolveMachines(plan, arguments)
 			if err != nil {
 				return err
 			}
 			return fillPlan(plan, cluster, machines)
 		})
 	}}
+}
+
+func (f *memberFlags) resolveMachines(plan *member.Plan, arguments []string) ([]topology.Machine, error) {
+	return parseMachines(arguments, func(machine topology.Machine) (topology.Machine, error) {
+		machine.ListenHost = f.listenHost
+		return plan.ResolveMachine(machine)
+	})
+}
+
+func (f *memberFlags) newSpareCommand() *cobra.Command {
+	return f.newStoreCommand("spare MACHINE...", "Keep machines ready to take the nodes of one that fails", cobra.RangeArgs(1, topology.MaxMachineCount),
+		func(ctx context.Context, command *cobra.Command, store *adminclient.DocumentStore, _ *configuration.Document) error {
+			var names []string
+			err := member.AddSpareMachines(ctx, store, func(plan *member.Plan) ([]topology.Machine, error) {
+				machines, err := f.resolveMachines(plan, command.Flags().Args())
+				names = (&topology.Cluster{Machines: machines}).GetMachineNames()
+				return machines, err
+			})
+			if err != nil {
+				return err
+			}
+			reporting := store.GetClient().FindReportingMachines(ctx, names)
+			for _, name := range names {
+				state := "runs"
+				if !slices.Contains(reporting, name) {
+					state = "can be used once leasekv machine --join runs on it"
+				}
+				fmt.Fprintf(command.OutOrStdout(), "machine %s is a spare, and %s\n", name, state)
+			}
+			return nil
+		})
 }
 
 func (f *memberFlags) applyChange(command *cobra.Command, fillPlan func(*member.Plan, *topology.Cluster) error) error {

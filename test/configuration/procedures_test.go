@@ -202,7 +202,7 @@ func TestGrowthUsesAMachineThatAShrinkHasEmptied(t *testing.T) {
 func TestGrowthUsesAnEmptiedMachineThatHasRestarted(t *testing.T) {
 	c := startShrunkCluster(t)
 	c.killMachines("m1")
-	assert.Empty(t, c.getClient().FindPollingMachines(t.Context(), []string{"m1"}))
+	assert.Empty(t, c.getClient().FindReportingMachines(t.Context(), []string{"m1"}))
 	c.startMachines("m1")
 	c.requireSuccess("shard", "resize", "3")
 	assert.Contains(t, listMachines(c.getClient().GetCluster().GetShardNodes(2)), "m1")

@@ -10,6 +10,7 @@ const (
 	// ConfigurationPath answers GET with a ConfigurationResponse. With ?epoch=E&index=I it includes the document if that is newer,
 	// with ?confirm a leader of the configuration group first asks a majority, and ?details adds NodeDetails.
 	// ?users=REVISION states the revision of a gateway's users, and needs the role read-write or a machine's certificate.
+	// ?report=JSON only passes a MachineReport, and needs a machine's certificate.
 	// POST takes a DocumentRequest, and is the group's compare-and-set.
 	ConfigurationPath = "/v1/configuration"
 	// OfferPath takes a DocumentRequest. Any node keeps the document if it is newer, and its supervisor then stores it.
@@ -62,6 +63,6 @@ type NodeDetails struct {
 	HasLostGroup bool `json:"has_lost_group,omitempty"`
 	// PolledUsersRevision is the highest ?users= of the recent requests, which is how gateways beside applications poll.
 	PolledUsersRevision uint64 `json:"polled_users_revision,omitempty"`
-	// PollCounts counts the requests with ?machine= for each name, which is how the supervisors of spare machines poll.
-	PollCounts map[string]uint64 `json:"poll_counts,omitempty"`
+	// MachineReports holds those of the last MaxMachineReportAge.
+	MachineReports []MachineReport `json:"machine_reports,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -28,6 +29,10 @@ type MachineStatus struct {
 	Gateway *GatewayStatus `json:"gateway,omitempty"`
 	// HasGroupLeader is nil without a configuration group.
 	HasGroupLeader *bool `json:"has_group_leader,omitempty"`
+	// HealingWaits is that of the stored document, and concerns all machines.
+	HealingWaits []configuration.HealingWait `json:"healing_waits,omitempty"`
+	// HealingPlanCount counts the running plans of self-healing.
+	HealingPlanCount int `json:"healing_plan_count,omitempty"`
 	// UsersRevision is the lowest revision of users that the stored document has, or that a removed node which still runs has had.
 	UsersRevision uint64 `json:"users_revision"`
 	// Failures holds the last failure of each process that has had one.

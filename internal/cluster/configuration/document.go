@@ -72,8 +72,12 @@ type Document struct {
 	LastRetiredEpoch    raft.Epoch
 	// RemovedNodes have left their shard, or were retired with it. They may still run, until a plan that adds nodes has seen otherwise.
 	RemovedNodes []topology.Node
-	// SpareMachines have lost nodes with a retired shard, and none since by a change of members. New shards may use them without nodes.
+	// SpareMachines were named by member spare, or have lost nodes with a retired shard, and have lost none since by a
+	// change of members. Repairs and new shards may use them without nodes.
 	SpareMachines []string
+	Healing       Healing
+	// IsolatedSlots were given a shard of their own by an operator. Balancing leaves a shard alone that has no others.
+	IsolatedSlots slot.Set
 	// FeedEnds is that of topology.Cluster.
 	FeedEnds []kv.FeedID
 }

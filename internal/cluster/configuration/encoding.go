@@ -149,6 +149,8 @@ var documentFields = wire.TaggedFields[Document]{
 	}),
 	wire.NewRepeatedField(25, func(d *Document) *[]topology.Node { return &d.RemovedNodes }, nodeFields),
 	wire.NewRepeatedField(26, func(d *Document) *[]string { return &d.SpareMachines }, textFields),
+	wire.NewRepeatedField(27, func(d *Document) *slot.Set { return &d.IsolatedSlots }, rangeFields),
+	wire.NewMessageField(50, func(d *Document) *Healing { return &d.Healing }, healingFields),
 	wire.NewBoolField(40, func(d *Document) *bool { return &d.AreSettingsAdopted }),
 }
 

@@ -249,8 +249,8 @@ func (d *Document) RecordLayout(shard int, layout topology.Layout) bool {
 	}
 	for _, node := range recorded.Nodes {
 		if layout.FindNode(node.ID) == nil && shard != GroupShard {
-			d.RemovedNodes = append(d.RemovedNodes, node)
-			d.RemoveSpareMachine(node.Machine)
+			node.Shard = shard
+			d.recordRemovedNode(node)
 		}
 	}
 	layout.Nodes = slices.Clone(layout.Nodes)

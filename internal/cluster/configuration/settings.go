@@ -21,6 +21,9 @@ type Setting struct {
 // ListSettings returns all settings, or only the shared ones.
 func (d *Document) ListSettings(isSharedOnly bool) topology.Settings {
 	settings := topology.Settings{}
+	if !isSharedOnly {
+		settings[topology.ReplaceAfterKey] = topology.DefaultReplaceAfter.String() // See storeSettings.
+	}
 	for _, setting := range d.Settings {
 		if setting.IsShared || !isSharedOnly {
 			settings[setting.Key] = setting.Value
@@ -64,11 +67,11 @@ func (d *Document) CheckFileSettings(file *topology.Cluster) error {
 	if d == nil || !d.AreSettingsAdopted {
 		return nil
 	}
-	actual := file.ListSettings()
-	for _, setting := range d.Settings {
-		if value := actual[setting.Key]; value != setting.Value && !setting.IsShared && topology.IsChangeableSetting(setting.Key) {
+	actual, stored, shared := file.ListSettings(), d.ListSettings(false), d.ListSettings(true)
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
+		if _, isShared := shared[key]; actual[key] != stored[key] && !isShared && topology.IsChangeableSetting(key) {
 			return fmt.Errorf("the cluster file has %[1]s = %[2]q, but only the stored value %[3]q applies: run leasekv setting set %[1]s=%[2]s, or correct the file",
-				setting.Key, value, setting.Value)
+				key, actual[key], stored[key])
 		}
 	}
 	return nil
@@ -111,6 +114,9 @@ func (d *Document) ChangeRunningSettings(changed topology.Settings, running map[
 	var first *Document
 	names := slices.Sorted(maps.Keys(running))
 	for _, name := range names {
+		if _, isKnown := running[name][topology.ReplaceAfterKey]; !isKnown && changed[topology.ReplaceAfterKey] != "" {
+			return fmt.Errorf("machine %s runs a release without the setting %s: upgrade it first", name, topology.ReplaceAfterKey)
+		}
 		next := *d
 		next.Settings = slices.Clone(d.Settings)
 		for index, setting := range next.Settings {
@@ -162,6 +168,10 @@ func (d *Document) findStoppedSettingsPlanID() uint64 {
 func (d *Document) storeSettings(cluster *topology.Cluster, isShared func(key string) bool) {
 	settings := cluster.ListSettings()
 	d.Settings = nil
+	// Release 0.5.0 refuses a document with this key.
+	if !isShared(topology.ReplaceAfterKey) && cluster.GetReplaceAfter() == topology.DefaultReplaceAfter {
+		delete(settings, topology.ReplaceAfterKey)
+	}
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		d.Settings = append(d.Settings, Setting{Key: key, Value: settings[key], IsShared: isShared(key)})
 	}

@@ -21,13 +21,25 @@ func (d *Document) GetInitialShardCount() int { return cmp.Or(d.InitialShardCoun
 // AddShard appends a shard without slots. It sets the revision of layout.
 func (d *Document) AddShard(layout topology.Layout) {
 	d.InitialShardCount = d.GetInitialShardCount()
+	d.Shards, d.LastShardID = append(d.Shards, Shard{}), max(d.LastShardID, layout.Shard)
+	d.setStartingLayout(layout)
+}
+
+// ReplaceStartingShard retires a shard that has no slots yet, and starts it again with the new nodes of layout.
+func (d *Document) ReplaceStartingShard(layout topology.Layout) {
+	d.recordRetirement(d.Shards[layout.Shard])
+	d.recordMachines(layout.Nodes)
+	d.setStartingLayout(layout)
+}
+
+func (d *Document) setStartingLayout(layout topology.Layout) {
 	d.RemovedNodes = slices.DeleteFunc(slices.Clone(d.RemovedNodes), func(removed topology.Node) bool { // Only a stopped node's ports are reused.
 		return slices.ContainsFunc(layout.Nodes, func(node topology.Node) bool {
 			return node.Host == removed.Host && slices.Contains(node.ListPorts(), removed.AdminPort)
 		})
 	})
 	layout.Revision, layout.GroupEpoch = topology.Revision{Number: d.LastRetiredRevision + 1, LastNodeID: layout.GetLastNodeID()}, d.Revision.Epoch
-	d.Shards, d.LastShardID = append(d.Shards, Shard{Layout: layout}), max(d.LastShardID, layout.Shard)
+	d.Shards[layout.Shard] = Shard{Layout: layout}
 	d.recordNodeID(layout.GetLastNodeID())
 }
 
@@ -44,13 +56,7 @@ func (d *Document) CountNeededShards(minCount int) int {
 func (d *Document) RetireShards(minCount int) {
 	count := d.CountNeededShards(minCount)
 	for _, shard := range d.Shards[count:] {
-		for _, plan := range d.ListRunningPlans() {
-			plan.RemoveChange(shard.Layout.Shard)
-		}
-		// A delayed step may still commit the next revision.
-		d.LastRetiredRevision = max(d.LastRetiredRevision, shard.Layout.Revision.Number+1)
-		d.LastRetiredEpoch = max(d.LastRetiredEpoch, shard.FoundingEpoch)
-		d.RemovedNodes = append(d.RemovedNodes, shard.Layout.Nodes...)
+		d.recordRetirement(shard)
 		for _, node := range shard.Layout.Nodes {
 			isEmptied := slices.ContainsFunc(d.ListRunningPlans(), func(plan *Plan) bool { return plan.EmptiedMachine == node.Machine })
 			if !isEmptied && !node.IsLearner && !slices.Contains(d.SpareMachines, node.Machine) {
@@ -61,7 +67,17 @@ func (d *Document) RetireShards(minCount int) {
 	d.InitialShardCount, d.Shards = d.GetInitialShardCount(), d.Shards[:count]
 }
 
-// RemoveSpareMachine keeps new shards from the named machine while it has no nodes.
+func (d *Document) recordRetirement(shard Shard) {
+	for _, plan := range d.ListRunningPlans() {
+		plan.RemoveChange(shard.Layout.Shard)
+	}
+	// A delayed step may still commit the next revision.
+	d.LastRetiredRevision = max(d.LastRetiredRevision, shard.Layout.Revision.Number+1)
+	d.LastRetiredEpoch = max(d.LastRetiredEpoch, shard.FoundingEpoch)
+	d.RemovedNodes = append(d.RemovedNodes, shard.Layout.Nodes...)
+}
+
+// RemoveSpareMachine keeps repairs and new shards from the named machine while it has no nodes.
 func (d *Document) RemoveSpareMachine(name string) {
 	d.SpareMachines = slices.DeleteFunc(d.SpareMachines, func(spare string) bool { return spare == name })
 }

@@ -38,6 +38,8 @@ type Cluster struct {
 	RequestIDRetention  time.Duration
 	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
 	RebalanceDelay time.Duration
+	// ReplaceAfter is 0 for the default. See GetReplaceAfter.
+	ReplaceAfter time.Duration
 	// MemoryLimit is the size of a shard's data, in bytes, from which writes that add data are refused.
 	MemoryLimit int64
 	// FeedSize is the size of the feed records that each shard retains, in bytes, or 0 for the default.

@@ -104,6 +104,7 @@ func (c *Cluster) formatSettings() []byte {
 	} else {
 		data = fmt.Appendf(data, feedTemplate, "# ", DefaultFeedSizeMiB)
 	}
+	data = c.appendReplaceAfter(data)
 	if c.LeaderZone != "" {
 		data = fmt.Appendf(data, leaderZoneTemplate, c.LeaderZone)
 	}

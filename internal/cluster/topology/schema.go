@@ -28,6 +28,7 @@ type clusterFile struct {
 	RequestTimeout     string         `toml:"request_timeout"`
 	RequestIDRetention string         `toml:"request_id_retention"`
 	RebalanceDelay     string         `toml:"rebalance_delay"`
+	ReplaceAfter       string         `toml:"replace_after"`
 	MemoryLimitMiB     int64          `toml:"memory_limit_mib"`
 	FeedSizeMiB        *int64         `toml:"feed_size_mib"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
@@ -82,6 +83,7 @@ func newClusterFile(timing raft.Timing) clusterFile {
 		RequestTimeout:     DefaultRequestTimeout.String(),
 		RequestIDRetention: DefaultRequestIDRetention.String(),
 		RebalanceDelay:     DefaultRebalanceDelay.String(),
+		ReplaceAfter:       DefaultReplaceAfter.String(),
 		MemoryLimitMiB:     MaxMemoryLimitMiB,
 		Timing: timingTable{
 			ElectionTimeout:   timing.ElectionTimeout.String(),
@@ -207,6 +209,7 @@ func (b *builder) addSettings(f *clusterFile) {
 		GatewayPort:         f.GatewayPort,
 		LeaderZone:          f.LeaderZone,
 	}
+	b.addReplaceAfter(f.ReplaceAfter)
 	if f.FeedSizeMiB != nil {
 		b.checkRange("feed_size_mib", *f.FeedSizeMiB, 1, MaxFeedSizeMiB)
 		b.cluster.FeedSize = *f.FeedSizeMiB * mebibyte

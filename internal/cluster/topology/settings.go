@@ -22,7 +22,7 @@ var (
 	// fileOnlyKeys are fixed by init, or belong to one machine.
 	fileOnlyKeys = []string{"format_version", "cluster_id", "incarnation", "shard_count", "replica_count", "security_directory", "allow_insecure", "monitor_port"}
 	// liveKeys take effect in a running node, or concern no node.
-	liveKeys = []string{"memory_limit_mib", "leader_zone", "gateway_port"}
+	liveKeys = []string{"memory_limit_mib", "leader_zone", "gateway_port", ReplaceAfterKey}
 )
 
 // IsChangeableSetting reports whether a command may change key for the whole cluster.

@@ -2,6 +2,8 @@ package adminserver
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -59,8 +61,26 @@ func (h *handler) recordPolledUsers(request *http.Request) {
 	}
 }
 
+// serveMachineReport does not wake the event loop.
+func (h *handler) serveMachineReport(writer http.ResponseWriter, request *http.Request, encoded string) {
+	var report adminapi.MachineReport
+	switch {
+	case h.guard != nil && !h.guard.IsFromMachine(request):
+		writeError(writer, http.StatusForbidden, errors.New("a report needs the certificate of a machine"))
+	case len(encoded) > maxReportSize || json.Unmarshal([]byte(encoded), &report) != nil:
+		writeError(writer, http.StatusBadRequest, fmt.Errorf("report must be valid JSON of at most %d bytes", maxReportSize))
+	default:
+		h.polls.recordMachineReport(report, time.Now())
+		HandleQuery(func(context.Context) (adminapi.EmptyBody, error) { return adminapi.EmptyBody{}, nil })(writer, request)
+	}
+}
+
 func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.Request) {
 	values := request.URL.Query()
+	if values.Has("report") {
+		h.serveMachineReport(writer, request, values.Get("report"))
+		return
+	}
 	query := ConfigurationQuery{IsConfirmed: values.Has("confirm"), HasDetails: values.Has("details"), HasStored: values.Has("stored")}
 	if values.Has("epoch") {
 		query.Known = &configuration.Revision{}
@@ -71,9 +91,6 @@ func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.R
 	}
 	if h.guard != nil && !h.guard.IsFromMachine(request) {
 		query.OmitsUsers = !h.guard.HasRole(request, security.RoleReadWrite)
-	}
-	if values.Has("machine") && (h.guard == nil || h.guard.IsFromMachine(request)) {
-		h.polls.recordMachine(values.Get("machine"))
 	}
 	if values.Has("users") && h.guard != nil {
 		if query.OmitsUsers {

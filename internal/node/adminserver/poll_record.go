@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 const (
 	// usersRevisionRetention exceeds the longest interval between a gateway's polls of each machine.
 	usersRevisionRetention = 30 * time.Second
-	// These bound the memory of pollRecord.counts.
-	maxPollingMachineCount, maxMachineNameSize = 1024, 256
+	// These bound the memory of pollRecord.reports.
+	maxReportCount, maxReportSize = 1024, 512
 )
 
 // pollRecord holds what the senders of configuration queries have stated about themselves. They have no port that a command could ask.
@@ -20,7 +21,12 @@ type pollRecord struct {
 	mutex         sync.Mutex
 	usersRevision uint64
 	usersTime     time.Time
-	counts        map[string]uint64
+	reports       map[string]receivedReport
+}
+
+type receivedReport struct {
+	adminapi.MachineReport
+	time time.Time
 }
 
 func (r *pollRecord) recordUsersRevision(revision uint64, now time.Time) {
@@ -31,21 +37,25 @@ func (r *pollRecord) recordUsersRevision(revision uint64, now time.Time) {
 	}
 }
 
-func (r *pollRecord) recordMachine(name string) {
+func (r *pollRecord) recordMachineReport(report adminapi.MachineReport, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.counts == nil || len(r.counts) > maxPollingMachineCount {
-		r.counts = map[string]uint64{}
+	if r.reports == nil || len(r.reports) > maxReportCount {
+		r.reports = map[string]receivedReport{}
 	}
-	if len(name) <= maxMachineNameSize {
-		r.counts[name]++
-	}
+	r.reports[report.Machine] = receivedReport{report, now}
 }
 
 func (r *pollRecord) fillDetails(details *adminapi.NodeDetails, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if details.PollCounts = maps.Clone(r.counts); now.Sub(r.usersTime) <= usersRevisionRetention {
+	if now.Sub(r.usersTime) <= usersRevisionRetention {
 		details.PolledUsersRevision = r.usersRevision
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.reports)) {
+		report := r.reports[name]
+		if report.Age = now.Sub(report.time); report.Age <= adminapi.MaxMachineReportAge {
+			details.MachineReports = append(details.MachineReports, report.MachineReport)
+		}
 	}
 }

@@ -5,16 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"net/url"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // GetDocument returns the newest configuration document that the client has seen, or nil if it knows no configuration group.
@@ -83,41 +79,6 @@ type ConfigurationReport struct {
 // FetchNewerDocument asks any node for its document. The caller checks the incarnation.
 func (c *Client) FetchNewerDocument(ctx context.Context, node topology.Node, known configuration.Revision) (ConfigurationReport, error) {
 	return c.fetchConfiguration(ctx, node, known, "")
-}
-
-// PollDocument is FetchNewerDocument for the supervisor of the named machine. A spare machine states its name: see FindPollingMachines.
-func (c *Client) PollDocument(ctx context.Context, node topology.Node, machineName string) (ConfigurationReport, error) {
-	var options string
-	if c.document != nil && slices.Contains(c.document.SpareMachines, machineName) {
-		options = "&machine=" + url.QueryEscape(machineName)
-	}
-	return c.fetchConfiguration(ctx, node, c.document.GetRevision(), options)
-}
-
-// FindPollingMachines returns those of the named spare machines whose supervisors poll the configuration group during the call.
-// A machine without nodes may have no port that responds.
-func (c *Client) FindPollingMachines(ctx context.Context, names []string) (found []string) {
-	const pollInterval, maxRoundCount = 100 * time.Millisecond, 20
-	if len(names) == 0 {
-		return nil
-	}
-	group := c.GetGroupClient()
-	first, _ := group.CollectDetails(ctx, group.cluster.Nodes) // A supervisor also leaves a silent node.
-	for round := 0; round < maxRoundCount && len(found) < len(names) && clock.SleepUntilDone(ctx, pollInterval); round++ {
-		responses, _ := group.CollectDetails(ctx, slices.Collect(maps.Keys(first)))
-		maps.DeleteFunc(first, func(node topology.Node, _ adminapi.ConfigurationResponse) bool {
-			_, hasResponded := responses[node]
-			return !hasResponded
-		})
-		for node, response := range responses {
-			for _, name := range names {
-				if response.PollCounts[name] > first[node].PollCounts[name] && !slices.Contains(found, name) {
-					found = append(found, name)
-				}
-			}
-		}
-	}
-	return found
 }
 
 func (c *Client) fetchConfiguration(ctx context.Context, node topology.Node, known configuration.Revision, options string) (report ConfigurationReport, err error) {

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 // GroupStatus is the state of the configuration group, and of its running plans.
@@ -17,6 +19,10 @@ type GroupStatus struct {
 	LeaderMachine string         `json:"leader_machine,omitempty"`
 	Members       []MemberStatus `json:"members"`
 	Plans         []PlanStatus   `json:"plans,omitempty"`
+	// ReplaceAfter is the setting. SpareMachines omits those that have nodes.
+	ReplaceAfter  string                      `json:"replace_after"`
+	SpareMachines []string                    `json:"spare_machines,omitempty"`
+	HealingWaits  []configuration.HealingWait `json:"healing_waits,omitempty"`
 	// problems holds the findings about Members.
 	problems health.Problems
 	// expectedCount is the configuration.Document.ComputeGroupSize.
@@ -50,13 +56,15 @@ func (c *Client) getGroupStatus(ctx context.Context) *GroupStatus {
 		}
 	}
 	status.Revision, status.expectedCount = document.Revision, document.ComputeGroupSize()
+	status.ReplaceAfter, status.HealingWaits = document.ListSettings(false)[topology.ReplaceAfterKey], document.Healing.Waits
+	status.SpareMachines = slices.DeleteFunc(slices.Clone(document.SpareMachines), func(name string) bool { return topology.HasMachine(c.cluster.Nodes, name) })
 	for _, plan := range document.ListRunningPlans() {
 		status.Plans = append(status.Plans, PlanStatus{plan.ID, plan.Command, plan.DescribeState(), plan.DoneCount, plan.StepCount})
 	}
 	return status
 }
 
-// Describe returns one line for the group and one for each plan. g may be nil.
+// Describe returns one line for the group, one for each plan, and those of self-healing. g may be nil.
 func (g *GroupStatus) Describe() []string {
 	if g == nil {
 		return nil
@@ -73,6 +81,22 @@ func (g *GroupStatus) Describe() []string {
 	lines := []string{fmt.Sprintf("The configuration group %s.", state)}
 	for _, plan := range g.Plans {
 		lines = append(lines, fmt.Sprintf("Plan %d (%s) is %s, after %d of %d steps.", plan.ID, plan.Command, plan.State, plan.DoneCount, plan.StepCount))
+	}
+	return append(lines, g.describeHealing()...)
+}
+
+func (g *GroupStatus) describeHealing() (lines []string) {
+	if len(g.SpareMachines) > 0 {
+		lines = append(lines, fmt.Sprintf("Spare machines: %s.", strings.Join(g.SpareMachines, ", ")))
+	}
+	switch {
+	case g.ReplaceAfter == topology.ReplaceNeverText:
+		return append(lines, "Self-healing is off.")
+	case g.LeaderMachine == "":
+		return append(lines, "Self-healing waits for a leader of the configuration group.")
+	}
+	for _, wait := range g.HealingWaits {
+		lines = append(lines, fmt.Sprintf("Self-healing waits %s.", wait.Description))
 	}
 	return lines
 }

@@ -129,7 +129,7 @@ func (e changeExecutor) executeStep(ctx context.Context, o *Operator, document *
 	if err == nil && committed.Revision.Number <= recorded.Revision.Number {
 		var selected []step
 		if selected, err = o.prepareStep(ctx, next); err == nil {
-			next = selected[0]
+			next = undoRiskyReplacement(e.run.FindPlan(document), *recorded, selected[0])
 			err = o.preserveAddresses(ctx, leader, []step{next}, e.listenHosts)
 		}
 		if err == nil {

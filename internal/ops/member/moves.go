@@ -174,7 +174,7 @@ func (p *Plan) findDestination(allocator topology.Allocator, source topology.Nod
 // chooseReplacement returns the best of the permitted machines for a node that replaces source.
 func (p *Plan) chooseReplacement(allocator topology.Allocator, source topology.Node, machines []topology.Machine, isPermitted func(topology.Machine) bool) (topology.Machine, bool) {
 	candidates := slices.DeleteFunc(slices.Clone(machines), func(machine topology.Machine) bool {
-		return p.hasShard(machine.Name, source.Shard) || !isPermitted(machine)
+		return p.hasShard(machine.Name, source.Shard) || !p.capacity.canHold(source.Shard, machine) || !isPermitted(machine)
 	})
 	nodes := p.targets[source.Shard].Nodes
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return node.ID == source.ID })

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -59,25 +58,10 @@ func (s ShardPlacement) PlaceShards(ctx context.Context, client *adminclient.Cli
 	return p.targets[cluster.ShardCount:], topology.SpreadLeaders(p.targets, cluster.LeaderZone, true)
 }
 
-// listRunningSpareMachines returns those of the document's spare machines that have no nodes, and whose supervisor responds or polls.
+// listRunningSpareMachines returns those of the document's spare machines that have no nodes, and whose supervisor reports.
 func listRunningSpareMachines(ctx context.Context, client *adminclient.Client) []topology.Machine {
 	cluster := client.GetCluster()
-	machines := slices.DeleteFunc(slices.Clone(cluster.Machines), func(machine topology.Machine) bool {
-		return !slices.Contains(client.GetDocument().SpareMachines, machine.Name) || len(cluster.GetMachineNodes(machine.Name)) > 0
-	})
-	silentNames := make([]string, len(machines))
-	var queries sync.WaitGroup
-	for index, machine := range machines {
-		queries.Go(func() {
-			if _, err := client.GetMachineStatus(ctx, machine.Name); err != nil {
-				silentNames[index] = machine.Name
-			}
-		})
-	}
-	queries.Wait()
-	silentNames = slices.DeleteFunc(silentNames, func(name string) bool { return name == "" })
-	pollingNames := client.FindPollingMachines(ctx, silentNames)
-	return slices.DeleteFunc(machines, func(machine topology.Machine) bool {
-		return slices.Contains(silentNames, machine.Name) && !slices.Contains(pollingNames, machine.Name)
-	})
+	names := slices.DeleteFunc(slices.Clone(client.GetDocument().SpareMachines), func(name string) bool { return topology.HasMachine(cluster.Nodes, name) })
+	names = client.FindReportingMachines(ctx, names)
+	return slices.DeleteFunc(slices.Clone(cluster.Machines), func(machine topology.Machine) bool { return !slices.Contains(names, machine.Name) })
 }

@@ -48,6 +48,8 @@ type Plan struct {
 	reserveBoundPorts func()
 	// stoppedNodes are the removed nodes that reserveBoundPorts has not found running.
 	stoppedNodes []topology.Node
+	// capacity limits the machines that the plan chooses itself. It is nil in the plans of commands.
+	capacity *capacity
 	// isRunning takes a node of cluster.
 	isRunning func(node topology.Node) bool
 	// isImpairedReplacement, unless nil, takes a node of cluster.
@@ -281,6 +283,7 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 	}
 	added := p.newNode(id, shard, machine)
 	added.Replaces = replaced
+	p.capacity.reserveNode(shard, machine.Host)
 	target.Nodes = append(target.Nodes, added)
 	return nil
 }

@@ -23,6 +23,11 @@ func newBoundPortReserver(ctx context.Context, p *Plan, client *adminclient.Clie
 	})
 }
 
+// ListStoppedNodes returns those of the RemovedNodes of the client's document that no longer run.
+func ListStoppedNodes(ctx context.Context, client *adminclient.Client) []topology.Node {
+	return subtractNodes(client.GetDocument().RemovedNodes, waitForRemovedNodes(ctx, client))
+}
+
 func subtractNodes(nodes, excluded []topology.Node) []topology.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return slices.Contains(excluded, node) })
 }

@@ -96,14 +96,23 @@ func (p *Plan) fillDrain(document *configuration.Document, steps [][]step, store
 func (p *Plan) fillMemberChanges(document *configuration.Document, steps [][]step, stored *configuration.Plan) (awaitedIDs []uint64, err error) {
 	stored.Kind, stored.EmptiedMachine, stored.RefusesZoneRisk = configuration.KindMembers, p.emptiedMachine, !p.AcceptsZoneRisk
 	document.RemoveSpareMachine(p.emptiedMachine)
+	document.Healing.SetVacated(p.emptiedMachine, false)
 	reserved := Plan{usedPorts: map[endpoint]bool{}}
 	reserved.reserveResources(document)
+	renewed := p.renewStartingShards(document)
 	for shard := range steps {
 		current, target := *document.FindLayout(shard), p.targets[shard]
 		if topology.HasMachine(current.Nodes, p.emptiedMachine) && current.Revision.Number > p.cluster.Revisions[shard].Number && !topology.HasMachine(p.cluster.GetShardNodes(shard), p.emptiedMachine) {
 			return nil, fmt.Errorf("shard %d: %w", shard, errPlanOutdated)
 		}
 		if len(steps[shard]) == 0 {
+			continue
+		}
+		if layout, isRenewed := renewed[shard]; isRenewed {
+			if current.Revision.Number != p.cluster.Revisions[shard].Number || slices.ContainsFunc(layout.Nodes, reserved.isReserved) {
+				return nil, fmt.Errorf("shard %d: %w", shard, errPlanOutdated)
+			}
+			document.ReplaceStartingShard(layout)
 			continue
 		}
 		change := configuration.Change{Shard: shard, PreferredLeader: target.PreferredLeader}

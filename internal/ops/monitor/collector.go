@@ -27,7 +27,11 @@ func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
-var configurationGroupUp = newGauge("configuration_group_up", "1 if the machine has heard of a leader of the configuration group within 10 s.")
+var (
+	configurationGroupUp = newGauge("configuration_group_up", "1 if the machine has heard of a leader of the configuration group within 10 s.")
+	healingPlans         = newGauge("self_healing_plans", "Running plans that self-healing has made.")
+	healingWaiting       = newGauge("self_healing_waiting", "Self-healing does not move nodes from or to the machine subject, for reason; always 1.", "subject", "reason")
+)
 
 func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Collector {
 	return collector(func(output chan<- prometheus.Metric) {
@@ -38,6 +42,10 @@ func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Col
 		writer.writeGateway(status.Gateway)
 		if status.HasGroupLeader != nil {
 			writer.writeFlag(configurationGroupUp, *status.HasGroupLeader)
+			writer.writeValue(healingPlans, float64(status.HealingPlanCount))
+		}
+		for _, wait := range status.HealingWaits {
+			writer.writeValue(healingWaiting, 1, wait.Machine, string(wait.Reason))
 		}
 		problems.addProblems("", health.ListMachineProblems(status))
 		problems.writeProblems(output)

@@ -123,7 +123,7 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 		if !isOwn {
 			nodeContext = remoteContext
 		}
-		report, err := client.PollDocument(nodeContext, node, s.machineName)
+		report, err := client.FetchNewerDocument(nodeContext, node, known.GetRevision())
 		mutex.Lock()
 		defer mutex.Unlock()
 		// Only an operator's command can have offered a document to an empty node of a machine without an incarnation.

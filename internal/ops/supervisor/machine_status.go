@@ -37,6 +37,12 @@ func (s *supervisor) getMachineStatus(machineName string) adminapi.MachineStatus
 		const maxLeaderAge = 10 * time.Second
 		leaderTime := s.groupLeaderTime.Load()
 		status.HasGroupLeader = new(leaderTime != nil && time.Since(*leaderTime) < maxLeaderAge)
+		status.HealingWaits = document.Healing.Waits
+		for _, plan := range document.ListRunningPlans() {
+			if plan.IsHealing() {
+				status.HealingPlanCount++
+			}
+		}
 		nodes = append(nodes, document.BuildGroup(cluster).GetMachineNodes(machineName)...)
 	}
 	for _, node := range append(nodes, topology.Node{ID: raft.None}) {

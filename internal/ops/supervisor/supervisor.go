@@ -197,6 +197,10 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 				running.followMembers(groupContext)
 				return nil
 			})
+			group.Go(func() error {
+				s.sendReports(groupContext)
+				return nil
+			})
 			err = finishStartup(groupContext, statuses)
 		}
 		if err == nil {

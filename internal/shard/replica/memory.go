@@ -53,6 +53,9 @@ const (
 	memoryExhausted
 )
 
+// ComputeSpareSize returns the available memory beyond the reserve.
+func (l MemoryLimit) ComputeSpareSize() int64 { return l.AvailableSize - l.computeThresholds(0)[0] }
+
 // computeThresholds returns the available sizes below which the levels from memoryLow on begin.
 func (l MemoryLimit) computeThresholds(stateSize int64) [memoryExhausted]int64 {
 	reserveSize := max(l.TotalSize/reserveDivisor, min(minReserveSize, l.TotalSize/smallReserveDivisor))
