@@ -57,7 +57,7 @@ func ResizeCluster(ctx context.Context, store *adminclient.DocumentStore, goal R
 			owned = append(owned, shard.Slots)
 		}
 		plan.ShardCount, plan.RetirementDelay = goal.ShardCount, goal.RetirementDelay
-		plan.Moves, err = planEvenMoves(owned, goal.ShardCount, goal.KeptShards)
+		plan.Moves, err = planMoves(owned, &adminclient.SlotUsages{}, balanceGoal{shardCount: goal.ShardCount, keptShards: goal.KeptShards})
 		return err
 	})
 }
