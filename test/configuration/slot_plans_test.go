@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 )
 
 func TestTargetWithoutMemoryIsRefusedBeforeAndDuringAMove(t *testing.T) {
@@ -26,8 +27,22 @@ func TestTargetWithoutMemoryIsRefusedBeforeAndDuringAMove(t *testing.T) {
 	}
 	require.Regexp(t, `nothing was changed: the target lacks the memory for the slots: shard 0 would hold about .* memory_limit_mib = 4`, c.requireFailure("shard", "resize", "1"))
 
-	// The estimate for one slot is far too low.
-	require.Contains(t, c.requireFailure("shard", "move", "--key=b", "--to=1"), "is incomplete: did not move slots 3300-3300 from shard 0 to 1: the target lacks the memory")
+	require.Contains(t, c.requireFailure("shard", "move", "--key=b", "--to=1"), "nothing was changed: the target lacks the memory")
+
+	// A slot can also grow after the command's check.
+	require.NoError(t, c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
+		if document.FindPlan(document.LastPlanID) == nil || document.FindPlan(document.LastPlanID).Command != "unchecked" {
+			moves := []configuration.Move{{Plan: mover.Plan{Slots: slot.Set{{First: 3300, Last: 3300}}, TargetShard: 1}}}
+			document.LastMoveID = max(document.LastMoveID, configuration.AdoptionID)
+			document.AddPlan(configuration.Plan{Kind: configuration.KindSlots, Command: "unchecked", Moves: moves, ShardCount: 3, PreviousShardCount: 3})
+		}
+		return nil
+	}))
+	c.waitForOutput(`incomplete .* unchecked`, "plan", "list")
+	require.NoError(t, c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
+		require.Contains(t, document.FindPlan(document.LastPlanID).Error, "did not move slots 3300-3300 from shard 0 to 1: the target lacks the memory")
+		return nil
+	}))
 	require.Regexp(t, `\n0 +25 .* 0-5460\n1 +25 .* 5461-10921\n`, c.requireSuccess("shard", "list"))
 	require.Equal(t, value, c.sendToOwner("", "GET", "{b}24"))
 	require.Equal(t, "OK", c.sendToOwner("", "SET", "{c}25", value))

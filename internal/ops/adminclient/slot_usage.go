@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -25,24 +26,26 @@ func (u *SlotUsages) SumUsage(slots slot.Set) (total adminapi.Usage) {
 	return total
 }
 
-// MeasureSlots asks the leaders of status. owned is indexed by shard. The slots of a leader of release 0.5.0 get no values.
+// MeasureSlots asks the leaders of status. owned is indexed by shard. The slots of a leader of release 0.5.0 get no values,
+// and neither do those of the shards that the error names.
 func (c *Client) MeasureSlots(ctx context.Context, status ClusterStatus, owned []slot.Set) (*SlotUsages, error) {
 	var usages SlotUsages
-	return &usages, RunLimited(ctx, len(owned), len(owned), func(ctx context.Context, shard int) error {
-		if len(owned[shard]) == 0 {
-			return nil
+	var queries sync.WaitGroup
+	failures := make([]error, len(owned))
+	for shard, slots := range owned {
+		if leader, found := c.cluster.FindNode(status.Shards[shard].Leader); found {
+			queries.Go(func() {
+				usage, err := c.fetchUsage(ctx, leader)
+				if usages.setShard(slots, usage); err != nil && !errors.Is(err, errUnknownPort) {
+					failures[shard] = fmt.Errorf("measure the slots of shard %d: %w", shard, err)
+				}
+			})
+		} else if len(slots) > 0 {
+			failures[shard] = fmt.Errorf("shard %d has no leader", shard)
 		}
-		leader, found := c.cluster.FindNode(status.Shards[shard].Leader)
-		if !found {
-			return fmt.Errorf("shard %d has no leader", shard)
-		}
-		usage, err := c.fetchUsage(ctx, leader)
-		if err != nil && !errors.Is(err, errUnknownPort) {
-			return fmt.Errorf("measure the slots of shard %d: %w", shard, err)
-		}
-		usages.setShard(owned[shard], usage)
-		return nil
-	})
+	}
+	queries.Wait()
+	return &usages, errors.Join(failures...)
 }
 
 func (c *Client) fetchUsage(ctx context.Context, node topology.Node) (usage adminapi.ShardUsage, err error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -26,6 +27,7 @@ type survey struct {
 	// dataSizes is indexed by shard. memoryLimit is the lowest of any node.
 	dataSizes   []int64
 	memoryLimit int64
+	usages      *adminclient.SlotUsages
 	// featureVersions has no entry for a shard that is starting.
 	featureVersions map[int]raft.FeatureVersion
 	// spareSizes holds the memory that each machine can still use, if it reports that.
@@ -62,7 +64,8 @@ func surveyShards(ctx context.Context, client *adminclient.Client, document *con
 			return s, fmt.Errorf("shard %d serves %d slots that differ from the %d in the configuration: %s", shard, served.CountSlots(), recorded.Slots.CountSlots(), reassignmentAdvice)
 		}
 	}
-	return s, nil
+	s.usages, err = client.MeasureSlots(ctx, status, ListOwnedSlots(document))
+	return s, err
 }
 
 func (s *survey) addShard(shard adminclient.ShardStatus) {
@@ -91,12 +94,13 @@ func (s *survey) checkFeatureVersions(moves []configuration.Move) error {
 	return nil
 }
 
-// checkMemory assumes that all slots of a shard have the same size. The targets check the actual sizes.
+// checkMemory divides the memory of a source as its sampled sizes are, or evenly if it has none. The targets check the actual sizes.
 func (s *survey) checkMemory(document *configuration.Document, moves []configuration.Move) error {
 	sizes := make([]int64, len(document.Shards))
 	copy(sizes, s.dataSizes)
 	for _, move := range moves {
-		sizes[move.TargetShard] += s.dataSizes[move.SourceShard] * int64(move.Slots.CountSlots()) / int64(document.Shards[move.SourceShard].Slots.CountSlots())
+		measureSize := func(slots slot.Set) float64 { return float64(s.usages.SumUsage(slots).Size + int64(slots.CountSlots())) }
+		sizes[move.TargetShard] += int64(float64(s.dataSizes[move.SourceShard]) * measureSize(move.Slots) / measureSize(document.Shards[move.SourceShard].Slots))
 	}
 	for _, move := range moves {
 		if size := sizes[move.TargetShard]; size > mover.ComputeImportLimit(s.memoryLimit) {
