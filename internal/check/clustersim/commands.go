@@ -28,6 +28,8 @@ func (r *run) listCommands() []action {
 	return []action{
 		newAction("shard-move", 12, "shard", "move", "--key", r.drawKey(), "--key", r.drawKey(), "--to", shard),
 		newAction("shard-resize", 3, "shard", "resize", strconv.Itoa(1+r.random.IntN(r.settings.ShardCount+1)), "--retire-after", retirementDelay.String()),
+		newAction("shard-isolate", 1, "shard", "move", "--key", r.drawKey(), "--to", strconv.Itoa(r.settings.ShardCount)),
+		newAction("shard-rebalance", 2, "shard", "rebalance"),
 		newAction("transfer", 4, "transfer", "--all", "--to-machine", target),
 		newAction("drain", 1, "drain", target),
 		newAction("undrain", 1, "drain", target, "--undo"),
