@@ -91,7 +91,9 @@ func (b *balancer) isHeavy(number int) bool {
 // placeHeavySlots takes them from the heaviest on. Each stays unless that gives its shard clearly more than its part of
 // them, and another shard has less of the same resource. It returns their sum for each shard.
 func (b *balancer) placeHeavySlots(heavy []int) []share {
-	slices.SortStableFunc(heavy, func(left, right int) int { return cmp.Compare(b.shares[right].getMaximum(), b.shares[left].getMaximum()) })
+	slices.SortStableFunc(heavy, func(left, right int) int {
+		return cmp.Compare(b.shares[right].getMaximum(), b.shares[left].getMaximum())
+	})
 	placed, unplaced := make([]share, b.ownerCount), make([]float64, b.ownerCount)
 	var total share
 	for _, number := range heavy {

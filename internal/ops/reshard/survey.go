@@ -99,7 +99,9 @@ func (s *survey) checkMemory(document *configuration.Document, moves []configura
 	sizes := make([]int64, len(document.Shards))
 	copy(sizes, s.dataSizes)
 	for _, move := range moves {
-		measureSize := func(slots slot.Set) float64 { return float64(s.usages.SumUsage(slots).Size + int64(slots.CountSlots())) }
+		measureSize := func(slots slot.Set) float64 {
+			return float64(s.usages.SumUsage(slots).Size + int64(slots.CountSlots()))
+		}
 		sizes[move.TargetShard] += int64(float64(s.dataSizes[move.SourceShard]) * measureSize(move.Slots) / measureSize(document.Shards[move.SourceShard].Slots))
 	}
 	for _, move := range moves {
