@@ -38,6 +38,9 @@ The table gives the highest shard divided by a lower bound, which is the mean or
 The first two runs ended at the test's limit of 1.6, so the means are not comparable with the third. The bound ignores that a shard with one very busy slot must either take more load or hold less data.
 A second rebalance moved nothing in any of the 40.
 
+One run on a busy host had 6 x 3 nodes, the Go client, 30,000 reads and 1,500 debits a second, and six keys with 60% of them. Two of those keys shared a shard.
+`shard top` took 56 ms. `shard rebalance` took 1.3 s, and lowered the busiest shard from 8,600 to 5,450 reads/s. No request failed, and no answer was wrong.
+
 ## Leaders
 
 The preferred leaders were even by count. A local search now exchanges two of them, or moves one to a machine that has fewer, while that takes a tenth off the busier machine. Counts become no less even, so later plans keep the result.

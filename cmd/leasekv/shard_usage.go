@@ -39,10 +39,10 @@ func (f *shardFlags) printTopSlots(ctx context.Context, command *cobra.Command, 
 	client, owned := store.GetClient(), reshard.ListOwnedSlots(document)
 	usages, measureErr := client.MeasureSlots(ctx, client.GetClusterStatus(ctx), owned)
 	table := newTable(command.OutOrStdout(), "RANK\tSLOT\tSHARD\tMIB\tREADS/S\tWRITES/S")
-	printRanking := func(title string, getValue func(adminapi.Usage) float64) {
+	printRanking := func(title string, minValue float64, getValue func(adminapi.Usage) float64) {
 		var numbers []int
 		for number, usage := range usages {
-			if getValue(usage) > 0 {
+			if getValue(usage) >= minValue {
 				numbers = append(numbers, number)
 			}
 		}
@@ -52,7 +52,8 @@ func (f *shardFlags) printTopSlots(ctx context.Context, command *cobra.Command, 
 			fmt.Fprintf(table, "%s %d\t%d\t%d\t%.1f\t%.0f\t%.0f\n", title, rank+1, number, shard, float64(usage.Size)/(1<<20), usage.ReadRate, usage.WriteRate)
 		}
 	}
-	printRanking("largest", func(usage adminapi.Usage) float64 { return float64(usage.Size) })
-	printRanking("busiest", adminapi.Usage.ComputeLoad)
+	// Lower values are mostly the mean of a shard, not those of a slot.
+	printRanking("largest", adminapi.MinSlotSize, func(usage adminapi.Usage) float64 { return float64(usage.Size) })
+	printRanking("busiest", adminapi.MinSlotLoad, adminapi.Usage.ComputeLoad)
 	return cmp.Or(table.Flush(), measureErr)
 }

@@ -9,12 +9,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
-const (
-	// minSlotSampleCount limits the standard error of a reported value to 25%. It also bounds the list within adminapi.MaxBodySize.
-	minSlotSampleCount = 16
-	// minSlotSize keeps single small keys from deciding the placement of a shard that is almost empty.
-	minSlotSize = 64 << 10
-)
+// minSlotSampleCount limits the standard error of a reported value to 25%. It also bounds the list within adminapi.MaxBodySize.
+const minSlotSampleCount = 16
 
 func (b adminBackend) MeasureSlots(ctx context.Context) (adminapi.ShardUsage, error) {
 	var sizes [slot.Count]int64
@@ -55,7 +51,7 @@ func summarizeUsage(sizes *[slot.Count]int64, samples []traffic.HotKey) (usage a
 		} else {
 			usage.Remainder.AddUsage(rates[number])
 		}
-		if size >= max(minSlotSize, minSlotSampleCount*totalSize/kv.SizeSampleCount) {
+		if size >= max(adminapi.MinSlotSize, minSlotSampleCount*totalSize/kv.SizeSampleCount) {
 			listed.Size = size
 		} else {
 			usage.Remainder.Size += size

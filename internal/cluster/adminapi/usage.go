@@ -1,7 +1,13 @@
 package adminapi
 
-// UsagePath returns a ShardUsage.
-const UsagePath = "/v1/slots/usage"
+const (
+	// UsagePath returns a ShardUsage.
+	UsagePath = "/v1/slots/usage"
+	// MinSlotSize is the least that it lists, so that single small keys decide no placement.
+	MinSlotSize = 64 << 10
+	// MinSlotLoad is about the least for which it can have enough samples.
+	MinSlotLoad = 100
+)
 
 // Usage holds estimates from samples. The rates cover up to traffic.MaxSampleAge, and Size omits indexes and request IDs.
 type Usage struct {

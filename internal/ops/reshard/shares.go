@@ -1,6 +1,7 @@
 package reshard
 
 import (
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
@@ -16,9 +17,8 @@ func (s share) getMaximum() float64 { return max(s[0], s[1]) }
 
 var (
 	// minShardUsage, in bytes and reads per second, is assumed for a mean shard, so that the slots of an idle cluster stay even.
-	minShardUsage = [2]float64{mebibyte, 1000}
-	// minOutlierUsage is about the least that a node reports for a single slot.
-	minOutlierUsage = [2]float64{64 << 10, 100}
+	minShardUsage   = [2]float64{mebibyte, 1000}
+	minOutlierUsage = [2]float64{adminapi.MinSlotSize, adminapi.MinSlotLoad}
 )
 
 // computeShares returns the share of each of slots. Hashing makes most slots equal, and their differences are sampling errors,
