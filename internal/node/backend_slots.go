@@ -11,7 +11,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -23,7 +22,7 @@ func (n *node) buildSlotReport() (adminapi.SlotReport, error) {
 	report := adminapi.SlotReport{
 		Status: mover.NewStatus(state),
 		Term:   route.Term, IsLeader: route.Leader == n.self.ID && !route.IsIsolated, Latencies: n.server.GetLatencies(),
-		FeedEnd: state.GetFeedEnd(), LastChangeID: state.GetLastChangeID(), AcceptsTimestamps: true,
+		FeedEnd: state.GetFeedEnd(), LastChangeID: state.GetLastChangeID(), AcceptsTimestamps: true, FeatureVersion: n.replica.GetStatus().FeatureVersion,
 	}
 	return report, state.CheckIntegrity()
 }
@@ -60,23 +59,16 @@ func (b slotBackend) ProposeMoveSteps(ctx context.Context, steps []kv.MoveStep, 
 			}
 			done(result, errors.Join(err, reportErr))
 		}
-		// Results arrive in the order of the proposals. Admission may accept only the first steps.
-		pendingCount, isWhole := 0, true
-		onResult := func(isApplied bool, err error) {
-			if pendingCount--; pendingCount == 0 {
-				complete(isApplied && isWhole, err)
-			}
-		}
-		for _, step := range steps {
-			if err := b.node.replica.ProposeMoveStep(step, mover.ComputeImportLimit(b.GetView().MemoryLimit), onResult); err != nil {
-				if isWhole = false; pendingCount == 0 {
-					complete(false, err)
-				}
-				return
-			}
-			pendingCount++
+		if maxDataSize := mover.ComputeImportLimit(b.GetView().MemoryLimit); steps[0].IsPaced() {
+			b.node.replica.ProposeMoveRun(steps, maxDataSize, complete)
+		} else if err := b.node.replica.ProposeMoveStep(steps[0], maxDataSize, complete); err != nil {
+			complete(false, err)
 		}
 	})
+}
+
+func (b slotBackend) LimitMovingWrites(ctx context.Context, limit adminapi.WriteLimit) error {
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.LimitMovingWrites(limit.ID, limit.Rate)) })
 }
 
 // checkPlanned needs no document for a move that the shard has begun, so that it can end while the configuration group is down.
@@ -109,20 +101,11 @@ func (b slotBackend) HasMachine(isMatch func(name string) bool) bool {
 
 func (b slotBackend) GetView() *topology.Cluster { return b.node.members.view.Load() }
 
-func (b slotBackend) OpenSnapshot(index raft.Index) (mover.ChunkReader, error) {
-	return b.node.store.OpenSnapshot(index)
-}
-
-func (b slotBackend) ReadMoveEffects(ctx context.Context, id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error) {
-	return fetchResult(ctx, b.adminBackend, func(done func(kv.MoveStep, error)) {
+func (b slotBackend) UseState(ctx context.Context, use func(*kv.State) error) error {
+	return b.runOperation(ctx, func(done func(error)) {
 		state := b.node.replica.GetState()
-		step, err := state.ReadMoveEffects(id, position, maxSize)
-		done(step, errors.Join(err, state.CheckIntegrity()))
+		done(errors.Join(use(state), state.CheckIntegrity()))
 	})
-}
-
-func (b slotBackend) GetAppliedIndex(ctx context.Context) (raft.Index, error) {
-	return fetchResult(ctx, b.adminBackend, func(done func(raft.Index, error)) { done(b.node.replica.GetStatus().AppliedIndex, nil) })
 }
 
 func (b slotBackend) FoundShard(ctx context.Context, request adminapi.FoundingRequest) error {

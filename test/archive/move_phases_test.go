@@ -32,35 +32,57 @@ type steppedShard struct {
 	onStep func(kv.StepKind)
 }
 
-type fileChunks struct {
-	*os.File
-	reader *shardfile.Reader
-}
-
-func (c fileChunks) ReadChunk(buffer []byte) ([]byte, error) {
-	chunk, err := c.reader.ReadChunk()
-	return append(buffer[:0], chunk...), err
-}
-
-func (s *steppedShard) copyShard() fileChunks {
-	path := filepath.Join(s.t.TempDir(), "shard")
+func (s *steppedShard) copyShard() *kv.State {
+	path, state := filepath.Join(s.t.TempDir(), "shard"), kv.NewState()
 	_, err := backup.CopyShard(testcluster.NewContext(s.t), s.options, s.shard, path)
 	require.NoError(s.t, err)
 	file, err := os.Open(path)
 	require.NoError(s.t, err)
+	defer file.Close()
 	reader, err := shardfile.NewReader(file)
 	require.NoError(s.t, err)
-	return fileChunks{file, reader}
+	require.NoError(s.t, reader.VisitChunks(state.RestoreChunk))
+	return state
 }
 
-func (s *steppedShard) OpenSnapshot() (mover.ChunkReader, error) { return s.copyShard(), nil }
+// copiedExport takes the chunks from one copy, and the effects from the feed of later ones.
+type copiedExport struct {
+	shard     *steppedShard
+	state     *kv.State
+	export    *kv.SlotExport
+	last      kv.MoveStep
+	isScanned bool
+}
 
-func (s *steppedShard) ReadEffects(id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error) {
-	chunks, state := s.copyShard(), kv.NewState()
-	defer chunks.Close()
+func (s *steppedShard) OpenExport(id kv.MoveID, stepSize int) (_ mover.Export, openStep kv.MoveStep, err error) {
+	e := &copiedExport{shard: s, state: s.copyShard()}
+	s.t.Cleanup(e.state.Close)
+	e.export, openStep, err = e.state.BeginSlotExport(id, stepSize)
+	e.last = kv.MoveStep{ID: id, NextPosition: openStep.Position}
+	return e, openStep, err
+}
+
+func (e *copiedExport) ReadBatch(int) (batch kv.ExportBatch, err error) {
+	if !e.isScanned {
+		batch, err = e.state.ReadSlotExport(e.export, 1)
+		e.isScanned = len(batch.Steps) > 0 && batch.Steps[0].IsLast
+		return batch, err
+	}
+	state := e.shard.copyShard()
 	defer state.Close()
-	require.NoError(s.t, chunks.reader.VisitChunks(state.RestoreChunk))
-	return state.ReadMoveEffects(id, position, maxSize)
+	if e.last, err = state.ReadMoveEffects(e.last.ID, e.last.NextPosition, kv.MaxValueSize); err != nil {
+		return batch, err
+	}
+	return kv.ExportBatch{Steps: []kv.MoveStep{e.last}, SourceTime: e.last.SourceTime}, nil
+}
+
+func (*copiedExport) Close() {}
+
+func (s *steppedShard) ProposeRun(steps []kv.MoveStep) (isApplied bool, err error) {
+	if isApplied, err = s.Link.ProposeRun(steps); isApplied {
+		s.onStep(steps[0].Kind)
+	}
+	return isApplied, err
 }
 
 func (s *steppedShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
@@ -150,7 +172,7 @@ func (l *phaseLedger) runMove(admin *adminclient.Client, id kv.MoveID, slots slo
 	targetShard, targetStatus := connectShard(target)
 	m, err := mover.New(mover.Options{
 		Plan:   mover.Plan{ID: id, Slots: slots, TargetShard: target, SourceEpoch: sourceStatus.Epoch, TargetEpoch: targetStatus.Epoch},
-		Source: sourceShard, Target: targetShard, ExportID: 1, StallTimeout: time.Hour, StepSize: 128, IsCongested: func() bool { return false },
+		Source: sourceShard, Target: targetShard, ExportID: 1, StallTimeout: time.Hour, StepSize: 32, IsCongested: func() bool { return false },
 	})
 	require.NoError(l.t, err)
 	defer m.Close()

@@ -47,7 +47,7 @@ func (s *atomicShard) commitCommand(encoded []byte) kv.Result {
 	if entry.Data = s.state.AppendStamp(nil, kv.Stamp{FeedCapacity: s.world.feedCapacity, EpochKey: uint64(s.epoch)}); encoded != nil {
 		entry.Data = wire.AppendBytes(entry.Data, encoded)
 	}
-	applied := s.applyEntry(&entry, raft.FeatureVersionMoves, s.world.now)
+	applied := s.applyEntry(&entry, s.world.atomicVersion, s.world.now)
 	s.log = append(s.log, atomicEntry{entry, s.state.GetHash(), s.copies})
 	return applied
 }
@@ -60,7 +60,7 @@ func (s *atomicShard) advanceClock() {
 func (s *atomicShard) replayEntries(state *kv.State, entries []atomicEntry) {
 	for index := range entries {
 		entry := &entries[index]
-		beginEntry(state, &entry.Entry, raft.FeatureVersionMoves)
+		beginEntry(state, &entry.Entry, s.world.atomicVersion)
 		s.world.requireSuccess(state.ApplyBatch(entry.Data, new(kv.Result), nil))
 		if s.world.requireSuccess(state.CheckIntegrity()); state.GetHash() != entry.stateHash {
 			s.world.reportViolation(CheckEqualState, "two replicas of %v have different state hashes at index %d", s, entry.Index)
@@ -105,8 +105,10 @@ func (s *atomicShard) runTick() {
 	if w.random.drawBool(0.05) {
 		s.proposeExpiries()
 	}
-	if step := new(kv.MoveStep); s.state.NeedsPurge() && s.state.ExtendPurgeStep(step, w.stepSize) {
-		w.sendStep(s, *step, func(bool, error) {})
+	if s.state.NeedsPurge() {
+		if step, found := s.state.ContinuePurge(w.stepSize, false); found {
+			w.sendStep(s, step, func(bool, error) {})
+		}
 	}
 	if s.advanceClock(); !s.isFaulty() {
 		s.clockRate = 1
@@ -174,9 +176,18 @@ func (s *atomicShard) proposeStep(step kv.MoveStep, done func(isApplied bool, er
 	done(s.commitCommand(step.AppendCommand(nil)).Kind == kv.ResultOK, nil)
 }
 
-func (s *atomicShard) readSnapshot(done func(chunks [][]byte)) {
-	done(listChunks(s.pickState().BeginSnapshot()))
+// proposeRun lets each step meet its own faults.
+func (s *atomicShard) proposeRun(steps []kv.MoveStep, done func(isApplied bool, err error)) {
+	last := len(steps) - 1
+	for _, step := range steps[:last] {
+		s.world.sendStep(s, step, func(bool, error) {})
+	}
+	s.world.sendStep(s, steps[last], done)
 }
+
+func (*atomicShard) limitWrites(kv.MoveID, int64) {}
+
+func (s *atomicShard) hasState(state *kv.State) bool { return state == s.state || state == s.follower }
 
 // sendRequests leaves the check of ownership to the state machine. The checker reads after every command. A shard
 // that has lost its slot table knows nothing about moves, so it must get no request before its kv.StepFence.

@@ -33,7 +33,8 @@ func TestEveryDefectIsDetectedInMoves(t *testing.T) {
 		defect.ActivateBeforeRelease, defect.CancelAfterRelease, defect.FinishBeforeActivate, defect.LowerMoveIDAccepted, defect.ExportsMixed,
 		defect.ActivateOmitsRemainder, defect.ReleaseKeepsExpiredKeys, defect.ImportKeepsSourceTimes, defect.WriteIgnoresOwnership,
 		defect.HoldExpiryIgnoresOwnership, defect.BackupSkipsCoverage, defect.BackupUsesReleasedCopy, defect.EpochKeepsOwnership,
-		defect.AssignWithoutAllFences, defect.AssignIgnoresVersion, defect.FenceKeepsImport, defect.OtherEpochAccepted)
+		defect.AssignWithoutAllFences, defect.AssignIgnoresVersion, defect.FenceKeepsImport, defect.OtherEpochAccepted,
+		defect.ExportOmitsChangedRecords, defect.SnapshotOmitsTail, defect.PurgeIgnoresLostSteps)
 	// These leave released slots without an owner.
 	checkDetection(MoveOptions{IsAtomic: true}, func(check Check) bool { return check == CheckLiveness },
 		defect.DiscardOnStaleStatus, defect.EffectsAtAnyPosition, defect.ActivateNeedsEqualPosition)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"io"
 	"iter"
 	"time"
 
@@ -57,9 +56,7 @@ func (w *moveWorld) sendStep(shard moveShard, step kv.MoveStep, done func(isAppl
 	w.sentSteps[shard] = append(w.sentSteps[shard], step)
 	propose := func(done func(bool, error)) {
 		shard.proposeStep(step, func(isApplied bool, err error) {
-			if w.writeTrace("step %d of plan %d: applied %t, error %v", step.Kind, step.ID, isApplied, err); isApplied {
-				w.paths[getStepPath(step.Kind)]++
-			}
+			w.recordStep(&step, isApplied, err)
 			done(isApplied, err)
 		})
 	}
@@ -79,6 +76,12 @@ func (w *moveWorld) sendStep(shard moveShard, step kv.MoveStep, done func(isAppl
 	done(false, errUnreachable)
 }
 
+func (w *moveWorld) recordStep(step *kv.MoveStep, isApplied bool, err error) {
+	if w.writeTrace("step %d of plan %d: applied %t, error %v", step.Kind, step.ID, isApplied, err); isApplied {
+		w.paths[getStepPath(step.Kind)]++
+	}
+}
+
 // replaySteps proposes a run of earlier steps again, as a second mover would whose connection was delayed.
 func (w *moveWorld) replaySteps(shard moveShard) {
 	const maxReplayCount = 60
@@ -89,7 +92,7 @@ func (w *moveWorld) replaySteps(shard moveShard) {
 	}
 }
 
-// shardClient implements mover.Shard.
+// shardClient implements mover.Source and mover.Target.
 type shardClient struct {
 	*driver
 	shard moveShard
@@ -102,53 +105,55 @@ func (c shardClient) ReadStatus() (mover.Status, error) {
 	return mover.Status{}, errUnreachable
 }
 
-func (c shardClient) ReadEffects(id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error) {
-	if state := c.shard.pickState(); state != nil {
-		return state.ReadMoveEffects(id, position, maxSize)
-	}
-	return kv.MoveStep{}, errUnreachable
+func (c shardClient) ProposeStep(step kv.MoveStep) (bool, error) {
+	return c.awaitResult(func(done func(bool, error)) { c.sendStep(c.shard, step, done) })
 }
 
-func (c shardClient) ProposeStep(step kv.MoveStep) (bool, error) {
+func (c shardClient) ProposeRun(steps []kv.MoveStep) (bool, error) {
+	return c.awaitResult(func(done func(bool, error)) { c.shard.proposeRun(steps, done) })
+}
+
+func (c shardClient) awaitResult(send func(done func(isApplied bool, err error))) (bool, error) {
 	isApplied, hasReply, err := false, false, errUnreachable
-	c.sendStep(c.shard, step, func(wasApplied bool, cause error) { isApplied, hasReply, err = wasApplied, true, cause })
+	send(func(wasApplied bool, cause error) { isApplied, hasReply, err = wasApplied, true, cause })
 	c.awaitReply(&hasReply)
 	return isApplied, err
 }
 
-// ProposeChunks lets each step meet its own faults.
-func (c shardClient) ProposeChunks(steps []kv.MoveStep) (bool, error) {
-	last := len(steps) - 1
-	for _, step := range steps[:last] {
-		c.sendStep(c.shard, step, func(bool, error) {})
-	}
-	return c.ProposeStep(steps[last])
+func (c shardClient) LimitWrites(id kv.MoveID, rate int64) error {
+	c.shard.limitWrites(id, rate)
+	return nil
 }
 
-func (c shardClient) OpenSnapshot() (mover.ChunkReader, error) {
-	reader, hasReply := new(chunkList), false
-	c.shard.readSnapshot(func(chunks [][]byte) { *reader, hasReply = chunks, true })
-	if c.awaitReply(&hasReply); len(*reader) == 0 {
-		return nil, errUnreachable
+func (c shardClient) OpenExport(id kv.MoveID, stepSize int) (mover.Export, kv.MoveStep, error) {
+	state := c.shard.pickState()
+	if state == nil {
+		return nil, kv.MoveStep{}, errUnreachable
 	}
-	if c.drawFault(0.05) {
-		*reader = (*reader)[:c.random.IntN(len(*reader))]
-	}
-	return reader, nil
+	export, openStep, err := state.BeginSlotExport(id, stepSize)
+	return replicaExport{c, state, export}, openStep, err
 }
 
-// chunkList implements mover.ChunkReader.
-type chunkList [][]byte
-
-func (l *chunkList) ReadChunk(buffer []byte) ([]byte, error) {
-	if len(*l) == 0 {
-		return nil, io.EOF
-	}
-	buffer, *l = append(buffer[:0], (*l)[0]...), (*l)[1:]
-	return buffer, nil
+// replicaExport implements mover.Export.
+type replicaExport struct {
+	shardClient
+	state  *kv.State
+	export *kv.SlotExport
 }
 
-func (*chunkList) Close() error { return nil }
+func (e replicaExport) ReadBatch(maxSize int) (kv.ExportBatch, error) {
+	if !e.shard.hasState(e.state) || e.drawFault(0.01) {
+		return kv.ExportBatch{}, errUnreachable
+	}
+	batch, err := e.state.ReadSlotExport(e.export, drawElement(e.random, maxSize, maxSize, min(maxSize, e.stepSize)))
+	return batch, errors.Join(err, e.state.CheckIntegrity())
+}
+
+func (e replicaExport) Close() {
+	if e.shard.hasState(e.state) {
+		e.state.EndSlotExport(e.export)
+	}
+}
 
 // plannedMove is a mover.Plan, with the first outcome that a mover has found.
 type plannedMove struct {
@@ -206,13 +211,17 @@ func (d *driver) runMover(move *plannedMove) {
 			break
 		}
 	}
-	d.requireSuccess(m.Close())
+	m.Close()
 }
 
 // sendLateEffects acts as a second mover with a smaller step size, whose effects compete with the release.
 func (d *driver) sendLateEffects(move *plannedMove) {
 	position := d.checkers[move.target].state.GetSlotStatus().Move.Position
-	if step, err := (shardClient{d, d.shards[move.source]}).ReadEffects(move.ID, position, 1); err == nil {
+	state := d.shards[move.source].pickState()
+	if state == nil {
+		return
+	}
+	if step, err := state.ReadMoveEffects(move.ID, position, 1); err == nil {
 		step.Epoch = move.TargetEpoch
 		d.scheduleTask(d.random.drawUniform(0, 3*d.tick), func() { d.sendStep(d.shards[move.target], step, func(bool, error) {}) })
 	}

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"io"
 	"iter"
 	"slices"
 
@@ -94,43 +92,31 @@ func (s *raftShard) proposeStep(step kv.MoveStep, done func(isApplied bool, err 
 	})
 }
 
-func (s *raftShard) readSnapshot(done func(chunks [][]byte)) {
-	if n := s.pickReplica(); n != nil {
-		s.pollSnapshot(n.process, n.process.replica.GetStatus().AppliedIndex, done)
-	} else {
-		done(nil)
-	}
+func (s *raftShard) proposeRun(steps []kv.MoveStep, done func(isApplied bool, err error)) {
+	w, n := s.world, s.pickServer()
+	w.sentSteps[s] = append(w.sentSteps[s], steps...)
+	isReplyLost := w.drawFault(0.1)
+	n.postTask(func() {
+		n.process.replica.ProposeMoveRun(steps, kv.MaxMemoryUsage, func(isApplied bool, err error) {
+			if w.recordStep(&steps[len(steps)-1], isApplied, err); isReplyLost {
+				isApplied, err = false, errUnreachable
+			}
+			done(isApplied, err)
+		})
+	})
 }
 
-func (s *raftShard) pollSnapshot(p *process, minIndex raft.Index, done func(chunks [][]byte)) {
-	p.node.postTask(func() {
-		if p.node.process != p {
-			return
-		}
-		if index := p.replica.RequestSnapshot(minIndex); index >= minIndex {
-			done(p.readSnapshotFile(index))
-		} else {
-			s.scheduleTask(s.world.tick, func() { s.pollSnapshot(p, minIndex, done) })
+func (s *raftShard) limitWrites(id kv.MoveID, rate int64) {
+	n := s.pickServer()
+	n.postTask(func() {
+		if n.process.replica.LimitMovingWrites(id, rate) == nil {
+			s.world.paths[pathMoveWritesLimited]++
 		}
 	})
 }
 
-// readSnapshotFile returns nil after a disk fault.
-func (p *process) readSnapshotFile(index raft.Index) (chunks [][]byte) {
-	reader, err := p.store.OpenSnapshot(index)
-	if err != nil {
-		return nil
-	}
-	for err == nil {
-		var chunk []byte
-		if chunk, err = reader.ReadChunk(nil); err == nil {
-			chunks = append(chunks, chunk)
-		}
-	}
-	if reader.Close() != nil || !errors.Is(err, io.EOF) {
-		return nil
-	}
-	return chunks
+func (s *raftShard) hasState(state *kv.State) bool {
+	return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isLoaded() && n.process.replica.GetState() == state })
 }
 
 func (s *raftShard) sendRequests(requests []*slotRequest) {

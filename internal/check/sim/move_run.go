@@ -19,6 +19,7 @@ const (
 	pathMoveWriteRefused  Path = "move/write-refused-at-execution"
 	pathMoveHoldExpired   Path = "move/hold-expired"
 	pathMoveKeyExpired    Path = "move/key-expired"
+	pathMoveWritesLimited Path = "move/writes-limited"
 	pathBackupAccepted    Path = "move/backup-accepted"
 	pathBackupRefused     Path = "move/backup-refused"
 
@@ -50,8 +51,11 @@ type moveShard interface {
 	getEpoch() raft.Epoch
 	// pickState returns the state of any replica, or nil.
 	pickState() *kv.State
+	// hasState reports whether a result of pickState is still that of a running replica.
+	hasState(state *kv.State) bool
 	proposeStep(step kv.MoveStep, done func(isApplied bool, err error))
-	readSnapshot(done func(chunks [][]byte))
+	proposeRun(steps []kv.MoveStep, done func(isApplied bool, err error))
+	limitWrites(id kv.MoveID, rate int64)
 	sendRequests(requests []*slotRequest)
 }
 
@@ -69,7 +73,9 @@ type moveWorld struct {
 	feedCapacity int64
 	// epochProbability applies to each tick of an atomicShard.
 	epochProbability float64
-	hasFaults        bool
+	// atomicVersion is the feature version of each atomicShard.
+	atomicVersion raft.FeatureVersion
+	hasFaults     bool
 
 	shards     []moveShard
 	checkers   []*shardChecker
@@ -122,7 +128,7 @@ func newMoveWorld(seed uint64, options MoveOptions) *moveWorld {
 		stepSize: drawElement(random, 40, 100, 400, 4000), feedCapacity: shared.FeedCapacity, epochProbability: drawElement(random, 0, 0.001, 0.004),
 		writes: map[string]*write{}, paths: map[Path]int{}, sentSteps: map[moveShard][]kv.MoveStep{},
 	}
-	if !options.IsAtomic {
+	if w.atomicVersion = drawElement(random, raft.FeatureVersionMoves, raft.FeatureVersionMoveTail, raft.FeatureVersionMoveTail); !options.IsAtomic {
 		w.maxTimeGain, w.stallTimeout = maxFastLeaderGain, drawElement(random, timeout/2, 2*timeout)
 	}
 	for index := range movingSlotCount {

@@ -25,7 +25,7 @@ func TestMovesKeepPromises(t *testing.T) {
 		paths                []Path
 	}{
 		{"atomic", MoveOptions{IsAtomic: true}, 1, 100, []Path{pathMoveWriteRefused, outcomePaths[mover.OutcomeInterrupted], getStepPath(kv.StepAssign), getStepPath(kv.StepEffects)}},
-		{"nodes", MoveOptions{}, 1, 20, append(nodePaths, getStepPath(kv.StepEffects))},
+		{"nodes", MoveOptions{}, 1, 20, append(nodePaths, getStepPath(kv.StepEffects), pathMoveWritesLimited)},
 		{"adaptive", MoveOptions{}, FirstAdaptiveSeed, 6, nodePaths},
 		{"services", MoveOptions{Options: Options{UsesService: true}}, 1, 5, nodePaths},
 		{"sequencing", MoveOptions{Options: Options{UsesService: true, UsesSequencing: true}}, 1, 5, nodePaths},

@@ -15,13 +15,18 @@ const (
 	SlotsPath = "/v1/slots"
 	// MoveStepPath takes a kv.MoveStep on a leader, and returns a StepResult.
 	MoveStepPath = "/v1/slots/step"
-	// MoveChunksPath is MoveStepPath for a list of chunks. Its result is that of the last.
+	// MoveChunksPath is MoveStepPath for a run of chunks or effects, whose body is a result of kv.EncodeMoveSteps. Its result is that of the last.
 	MoveChunksPath = "/v1/slots/chunks"
+	// MoveLimitPath takes a WriteLimit on the leader of a source.
+	MoveLimitPath = "/v1/slots/limit"
 	// MovePath takes a MoveRequest on any node of the move's source, and returns a MoveProgress.
 	MovePath = "/v1/slots/move"
 	// FoundingPath takes a FoundingRequest.
 	FoundingPath = "/v1/slots/found"
 )
+
+// BinaryContentType is that of a request to MoveChunksPath.
+const BinaryContentType = "application/octet-stream"
 
 // SlotReport describes the slot table of one replica.
 type SlotReport struct {
@@ -35,8 +40,10 @@ type SlotReport struct {
 	FeedEnd   kv.FeedID         `json:"feed_end"`
 	// LastChangeID is kv.State.GetLastChangeID.
 	LastChangeID kv.FeedID `json:"last_change_id,omitzero"`
-	// AcceptsTimestamps is false from release 0.5.0, which refuses a step with a kv.MoveStep.Timestamp.
+	// AcceptsTimestamps is false from release 0.5.0, which refuses a step with a kv.MoveStep.Timestamp or Rate.
 	AcceptsTimestamps bool `json:"accepts_timestamps,omitempty"`
+	// FeatureVersion is 0 from release 0.5.0.
+	FeatureVersion raft.FeatureVersion `json:"feature_version,omitempty"`
 	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request,
 	// and the shard awaits no reassignment.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
@@ -48,6 +55,12 @@ type StepResult struct {
 	IsApplied bool `json:"is_applied"`
 	// MemoryRefusal, unless empty, is the text of a replica.ErrImportTooLarge.
 	MemoryRefusal string `json:"memory_refusal,omitempty"`
+}
+
+// WriteLimit holds the arguments of replica.Replica.LimitMovingWrites.
+type WriteLimit struct {
+	ID   kv.MoveID `json:"id"`
+	Rate int64     `json:"bytes_per_second"`
 }
 
 // MoveRequest starts the mover for an attempt in the node's configuration document, unless it runs there already.

@@ -3,7 +3,6 @@ package slotlink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,17 +20,16 @@ const (
 	stepTimeout   = 3 * time.Second
 )
 
-var errRemoteData = errors.New("only a node of the shard can read its records")
-
 // Client calls the admin port of any node.
 type Client interface {
 	GetSlotReport(ctx context.Context, node topology.Node) (adminapi.SlotReport, error)
 	ProposeMoveStep(ctx context.Context, node topology.Node, step kv.MoveStep) (adminapi.StepResult, error)
-	ProposeMoveChunks(ctx context.Context, node topology.Node, steps []kv.MoveStep) (adminapi.StepResult, error)
+	ProposeMoveRun(ctx context.Context, node topology.Node, steps []kv.MoveStep) (adminapi.StepResult, error)
+	LimitMovingWrites(ctx context.Context, node topology.Node, limit adminapi.WriteLimit) error
 	CloseIdleConnections()
 }
 
-// Link is a mover.Shard that supplies no records. It is not safe for concurrent use.
+// Link is a mover.Target, and a mover.Source apart from the export. It is not safe for concurrent use.
 type Link struct {
 	ctx       context.Context
 	client    Client
@@ -114,17 +112,27 @@ func (l *Link) ReadStatus() (mover.Status, error) {
 func (l *Link) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	return l.callLeader(func(ctx context.Context) (adminapi.StepResult, error) {
 		if !l.report.AcceptsTimestamps {
-			step.Timestamp = 0
+			step.Timestamp, step.Rate = 0, 0
 		}
 		return l.client.ProposeMoveStep(ctx, l.leader, step)
 	})
 }
 
-// ProposeChunks implements mover.Shard.
-func (l *Link) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
+// ProposeRun implements mover.Target.
+func (l *Link) ProposeRun(steps []kv.MoveStep) (isApplied bool, err error) {
 	return l.callLeader(func(ctx context.Context) (adminapi.StepResult, error) {
-		return l.client.ProposeMoveChunks(ctx, l.leader, steps)
+		return l.client.ProposeMoveRun(ctx, l.leader, steps)
 	})
+}
+
+// LimitWrites implements mover.Source.
+func (l *Link) LimitWrites(id kv.MoveID, rate int64) error {
+	if err := l.findLeader(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, stepTimeout)
+	defer cancel()
+	return l.client.LimitMovingWrites(ctx, l.leader, adminapi.WriteLimit{ID: id, Rate: rate})
 }
 
 func (l *Link) callLeader(propose func(context.Context) (adminapi.StepResult, error)) (isApplied bool, err error) {
@@ -138,12 +146,4 @@ func (l *Link) callLeader(propose func(context.Context) (adminapi.StepResult, er
 		return false, fmt.Errorf("%w%s", replica.ErrImportTooLarge, strings.TrimPrefix(result.MemoryRefusal, replica.ErrImportTooLarge.Error()))
 	}
 	return result.IsApplied, err
-}
-
-// OpenSnapshot implements mover.Shard, and always fails.
-func (*Link) OpenSnapshot() (mover.ChunkReader, error) { return nil, errRemoteData }
-
-// ReadEffects implements mover.Shard, and always fails.
-func (*Link) ReadEffects(kv.MoveID, kv.EffectPosition, int) (kv.MoveStep, error) {
-	return kv.MoveStep{}, errRemoteData
 }

@@ -34,7 +34,7 @@ type ConfigurationBackend interface {
 var reconcilerPaths = []string{
 	adminapi.ConfigurationPath, adminapi.OfferPath, adminapi.MembersPath, adminapi.RebalancePath,
 	adminapi.QuorumPath, adminapi.ReleaseStopPath, adminapi.StopPath, adminapi.RestartMarkPath, adminapi.MovePath, adminapi.MoveStepPath, adminapi.FoundingPath,
-	adminapi.MoveChunksPath,
+	adminapi.MoveChunksPath, adminapi.MoveLimitPath,
 }
 
 func (h *handler) addConfigurationRoutes() {

@@ -17,7 +17,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
@@ -32,10 +31,8 @@ type Node interface {
 	GetView() *topology.Cluster
 	DecodeDocument() (*configuration.Document, error)
 	GetSlotReport(ctx context.Context) (adminapi.SlotReport, error)
-	GetAppliedIndex(ctx context.Context) (raft.Index, error)
-	RequestSnapshot(ctx context.Context, minIndex raft.Index) (raft.Index, error)
-	OpenSnapshot(index raft.Index) (mover.ChunkReader, error)
-	ReadMoveEffects(ctx context.Context, id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error)
+	// UseState runs use on the event loop, and then checks the state's integrity. After an error, use may still run.
+	UseState(ctx context.Context, use func(*kv.State) error) error
 }
 
 // ClientFactory returns a client with the certificate of the named machine.

@@ -76,7 +76,7 @@ func (m *hostedMove) runToEnd() {
 	for startTime := time.Now(); m.host.ctx.Err() == nil; {
 		m.mover.Cancel(context.Cause(m.cancellation))
 		// The reconciler starts a mover only after it has lost the previous one, so waiting for that is useless.
-		if report, _ := m.target.GetLastReport(); report.GetPhase(m.plan.ID) == kv.PhaseCopying && report.Move.ExportID != m.exportID {
+		if report, _ := m.target.GetLastReport(); report.GetPhase(m.plan.ID).IsImport() && report.Move.ExportID != m.exportID {
 			m.mover.Cancel(errors.New("the node that began the copy has failed"))
 		}
 		outcome, delay, err := m.mover.AdvanceMove(clock.Instant(time.Since(startTime)))
@@ -119,13 +119,10 @@ func (s meteredShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) 
 	return isApplied, err
 }
 
-func (s meteredShard) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
-	isApplied, err = s.Link.ProposeChunks(steps)
-	report, _ := s.GetLastReport()
-	for _, step := range steps {
-		if isApplied || err == nil && step.Number < report.Move.ChunkCount {
-			s.move.copiedSize += int64(len(step.Data))
-		}
+func (s meteredShard) ProposeRun(steps []kv.MoveStep) (isApplied bool, err error) {
+	isApplied, err = s.Link.ProposeRun(steps)
+	for index := 0; isApplied && index < len(steps); index++ {
+		s.move.copiedSize += int64(len(steps[index].Data))
 	}
 	return isApplied, err
 }

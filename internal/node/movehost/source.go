@@ -1,17 +1,15 @@
 package movehost
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-const snapshotPollInterval = 10 * time.Millisecond
+// maxScanDuration ends a batch of a move with few records in a large shard.
+const maxScanDuration = 100 * time.Millisecond
 
 // localSource is the source of a move: its leader takes the steps, and the host's own replica supplies the records.
 type localSource struct{ meteredShard }
@@ -24,31 +22,52 @@ func (s localSource) ReadStatus() (mover.Status, error) {
 	return report.Status, err
 }
 
-func (s localSource) OpenSnapshot() (mover.ChunkReader, error) {
-	ctx, node, id := s.move.cancellation, s.move.host.node, s.move.plan.ID
-	report, err := node.GetSlotReport(ctx)
+// OpenExport ignores a cancellation of the move, so that it leaves no export behind.
+func (s localSource) OpenExport(id kv.MoveID, stepSize int) (mover.Export, kv.MoveStep, error) {
+	export := &localExport{host: s.move.host}
+	err := export.host.node.UseState(export.host.ctx, func(state *kv.State) (err error) {
+		export.source, export.openStep, err = state.BeginSlotExport(id, stepSize)
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return nil, kv.MoveStep{}, err
 	}
-	if report.GetPhase(id) != kv.PhaseExporting {
-		return nil, fmt.Errorf("%w %d on this node yet", kv.ErrNotExporting, id)
-	}
-	minIndex, err := node.GetAppliedIndex(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for {
-		switch index, err := node.RequestSnapshot(ctx, minIndex); {
-		case err != nil:
-			return nil, err
-		case index >= minIndex:
-			return node.OpenSnapshot(index)
-		case !clock.SleepUntilDone(ctx, snapshotPollInterval):
-			return nil, context.Cause(ctx)
+	return export, export.openStep, nil
+}
+
+// localExport is an export of the host's own replica.
+type localExport struct {
+	host     *Host
+	source   *kv.SlotExport
+	openStep kv.MoveStep
+	// isScanned is true once the last chunk has been read.
+	isScanned bool
+}
+
+// ReadBatch scans in steps, between which the event loop does its other work.
+func (e *localExport) ReadBatch(maxSize int) (batch kv.ExportBatch, err error) {
+	for deadline := time.Now().Add(maxScanDuration); ; {
+		var next kv.ExportBatch
+		remainingSize := maxSize
+		if err := e.host.node.UseState(e.host.ctx, func(state *kv.State) (err error) {
+			next, err = state.ReadSlotExport(e.source, remainingSize)
+			return err
+		}); err != nil {
+			return batch, err
+		}
+		for _, step := range next.Steps {
+			maxSize, e.isScanned = maxSize-len(step.Data), e.isScanned || step.IsLast
+		}
+		next.Steps = append(batch.Steps, next.Steps...)
+		if batch = next; e.isScanned || maxSize <= 0 || time.Now().After(deadline) {
+			return batch, nil
 		}
 	}
 }
 
-func (s localSource) ReadEffects(id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error) {
-	return s.move.host.node.ReadMoveEffects(s.move.cancellation, id, position, maxSize)
+func (e *localExport) Close() {
+	_ = e.host.node.UseState(e.host.ctx, func(state *kv.State) error { // It fails only if the node is stopping.
+		state.EndSlotExport(e.source)
+		return nil
+	})
 }

@@ -45,10 +45,15 @@ func (c *Client) GetSlotReport(ctx context.Context, node topology.Node) (report 
 	return report, err
 }
 
-// ProposeMoveChunks implements slotlink.Client. ctx must have a deadline.
-func (c *Client) ProposeMoveChunks(ctx context.Context, node topology.Node, steps []kv.MoveStep) (result adminapi.StepResult, err error) {
-	err = c.sendIdempotentCommand(ctx, node, adminapi.MoveChunksPath, steps, &result)
+// ProposeMoveRun implements slotlink.Client. ctx must have a deadline.
+func (c *Client) ProposeMoveRun(ctx context.Context, node topology.Node, steps []kv.MoveStep) (result adminapi.StepResult, err error) {
+	err = c.sendIdempotentBody(ctx, node, adminapi.MoveChunksPath, adminapi.BinaryContentType, kv.EncodeMoveSteps(steps), &result)
 	return result, err
+}
+
+// LimitMovingWrites implements slotlink.Client. ctx must have a deadline.
+func (c *Client) LimitMovingWrites(ctx context.Context, node topology.Node, limit adminapi.WriteLimit) error {
+	return c.sendIdempotentCommand(ctx, node, adminapi.MoveLimitPath, limit, &adminapi.EmptyBody{})
 }
 
 // ProposeMoveStep implements slotlink.Client. ctx must have a deadline.
@@ -70,10 +75,15 @@ func (c *Client) sendIdempotentCommand(ctx context.Context, node topology.Node, 
 	if err != nil {
 		return err
 	}
+	return c.sendIdempotentBody(ctx, node, path, adminapi.ContentType, body, result)
+}
+
+func (c *Client) sendIdempotentBody(ctx context.Context, node topology.Node, path, contentType string, body []byte, result any) error {
 	request, err := c.newRequest(ctx, node, http.MethodPost, path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	request.Header.Set("Content-Type", contentType)
 	request.Header["Idempotency-Key"] = nil // As in fetchIndex.
 	return fetchResult(c.pooled, node, request, result)
 }

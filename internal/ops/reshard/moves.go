@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
@@ -78,6 +79,9 @@ func (e executor) recordAttempt(ctx context.Context, planned *configuration.Move
 	target, targetErr := client.ConnectShard(ctx, planned.TargetShard).ReadReport()
 	if err := cmp.Or(sourceErr, targetErr); err != nil {
 		return err
+	}
+	if version := min(source.FeatureVersion, target.FeatureVersion); version < raft.FeatureVersionMoveTail {
+		return fmt.Errorf("a move needs feature version %d on both shards: all of their nodes must run this release, and respond", raft.FeatureVersionMoveTail)
 	}
 	if target.ListSlots(kv.SlotPurging).Intersects(planned.Slots) {
 		return errors.New("the target is deleting an earlier copy")
@@ -147,7 +151,7 @@ func (a *attempt) informNodes(ctx context.Context, client *adminclient.Client) {
 	a.offerTime = time.Now()
 }
 
-// selectHost begins with a follower, whose snapshot delays no read. It alternates with the preferred
+// selectHost begins with a follower, whose scan delays no read. It alternates with the preferred
 // leader, which has the newest feed records of a shard whose followers lag.
 func selectHost(layout topology.Layout, failureCount int) topology.Node {
 	leaderIndex := slices.IndexFunc(layout.Nodes, func(node topology.Node) bool { return node.ID == layout.PreferredLeader })

@@ -27,5 +27,8 @@ const (
 	AssignWithoutAllFences     MoveDefect = "an assignment does not wait for every shard"
 	AssignIgnoresVersion       MoveDefect = "an assignment selects any complete copy"
 	FenceKeepsImport           MoveDefect = "a fence only reads the state of an import"
+	ExportOmitsChangedRecords  MoveDefect = "an export omits the records that change before their turn"
+	SnapshotOmitsTail          MoveDefect = "a snapshot omits the last effects on the moving slots"
+	PurgeIgnoresLostSteps      MoveDefect = "a purge ends although one of its steps was lost"
 	OtherEpochAccepted         MoveDefect = "a shard accepts steps that were planned for its earlier epoch"
 )

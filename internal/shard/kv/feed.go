@@ -83,6 +83,8 @@ type feed struct {
 	// settingsHash is the hash of feedSettings.
 	settingsHash uint64
 	ring         feedRing
+	// observeRecord, unless nil, receives each new record.
+	observeRecord func(encoded []byte)
 
 	context recordContext
 	// recorder encodes the record of the executing command, and eventRecorder that of an event which precedes it.
@@ -112,7 +114,9 @@ func (f *feed) finishRecord(recorder *feedRecorder) {
 
 func (f *feed) addRecord(encoded []byte) {
 	f.ring.appendRecord(encoded)
-	f.ring.trimRecords(f.capacity)
+	if f.ring.trimRecords(f.capacity); f.observeRecord != nil {
+		f.observeRecord(encoded)
+	}
 }
 
 // beginEvent starts a record that no client has caused, in eventRecorder. endEvent adds it.

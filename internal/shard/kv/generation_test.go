@@ -145,9 +145,7 @@ func TestExtendedRecordsNeverMoveToAnOlderFeatureVersion(t *testing.T) {
 	require.True(t, chargeNewBalance(move.source, "after the export").isSerial())
 
 	move.source.checkStep(ResultOK, MoveStep{Kind: StepBegin, ID: move.id + 1, Slots: everySlot})
-	export, err := NewSlotExport(move.id+1, 1, 16<<10, takeSnapshot(move.source.State)[0])
-	require.NoError(t, err)
-	step, _ := export.TakeStep()
+	step := move.source.exportSlots(move.id + 1)[0]
 	require.Equal(t, raft.FeatureVersionCorrections, GetRequiredVersion(step.AppendCommand(nil)))
 	step.LastGeneration = noGeneration
 	require.Equal(t, raft.FeatureVersionMoves, GetRequiredVersion(step.AppendCommand(nil)))

@@ -32,8 +32,9 @@ type keyTable struct {
 
 	// slotCounters is empty unless slots are moving or await a purge or a reassignment.
 	slotCounters []*slotKeyCounter
-	// snapshot, if not nil, must see every cell before it changes.
+	// snapshot, if not nil, and exports must see every cell before it changes.
 	snapshot *keySnapshot
+	exports  []*tableExport
 	scratch  []byte
 	fields   fieldCache
 	// hasUndeclaredAttributes is that of State.HasUndeclaredAttributes.
@@ -138,7 +139,7 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 	if last := t.cells.getLastCell(class); last != lookup.cell {
 		var moved keyRecord
 		t.readRecord(last, &moved)
-		t.snapshot.preserveRecord(last, &moved)
+		t.preserveRecord(last, &moved)
 		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
 		if cursor := t.schedule.refillCursor.value; lookup.cell < cursor && cursor <= last {
 			t.refillWithRecord(&moved)
@@ -159,7 +160,7 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 // retireRecord prepares a stored record for being overwritten.
 func (t *keyTable) retireRecord(lookup *keyLookup) {
 	t.lockReaders()
-	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
+	t.preserveRecord(lookup.cell, &lookup.record)
 	t.fields.forgetRecord(&lookup.record)
 	summary := summarizeRecord(&lookup.record)
 	t.verifyChecksum(lookup.cell, checksumSize, summary.hash)

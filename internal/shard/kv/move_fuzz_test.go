@@ -22,14 +22,8 @@ func FuzzMoveData(f *testing.F) {
 	}
 	runTraffic("a")
 	source.checkStep(ResultOK, MoveStep{Kind: StepBegin, ID: 2, Slots: slots})
-	chunks := takeSnapshot(source.State)
-	export, err := NewSlotExport(2, 1, 16<<10, chunks[0])
-	require.NoError(f, err)
-	for _, chunk := range chunks[1:] {
-		require.NoError(f, export.AddChunk(chunk))
-	}
-	open, _ := export.TakeStep()
-	chunk, _ := export.TakeStep()
+	steps := source.exportSlots(2)
+	open, chunk := steps[0], steps[1]
 	runTraffic("b")
 	effects, err := source.ReadMoveEffects(2, open.Position, 1<<10)
 	require.NoError(f, err)

@@ -3,18 +3,23 @@ package kv
 import (
 	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
 // The order of records differs between replicas, so the leader names the ones to purge in the log.
 
 // purgeScan is a pass over all records. It visits the cells of each size class from the last to the first, so no removal hides a record from it.
 type purgeScan struct {
-	// purgeNumber is that of the slot table when the pass began, or 0 between passes.
+	// purgeNumber is that of the slot table when the pass began, or 0 before the first.
 	purgeNumber uint64
-	hasFound    bool
-	// valueSize sums up the values of the records in the present step, which their removal verifies.
+	// unapplied holds the hashes of this pass's steps that have not been applied.
+	unapplied map[uint64]bool
+	// names is the Data of the next step. valueSize sums up the values of those records, which their removal verifies.
+	names     []byte
 	valueSize int
 	// cells and requests hold what the pass has yet to visit.
 	cells    []cellCursor
@@ -33,39 +38,44 @@ func (s *State) NeedsPurge() bool {
 	return s.slots != nil && s.slots.needsPurge
 }
 
-// ExtendPurgeStep continues a pass for some tens of microseconds, and adds the records that it finds to step, which must be
-// zero at first. It returns true if step is ready to be proposed, which is before its cost far exceeds maxSize. A pass that has
-// found nothing yields StepEndPurge, so a step that is lost only costs another pass. It requires NeedsPurge.
-func (s *State) ExtendPurgeStep(step *MoveStep, maxSize int) (isReady bool) {
-	const visitCount = 512
+// ContinuePurge continues a pass for some tens of microseconds, and returns a step before its cost far exceeds maxSize. That is
+// StepEndPurge once all steps of a pass have been applied. If some are lacking although none is in flight, it begins another
+// pass. It requires NeedsPurge.
+func (s *State) ContinuePurge(maxSize int, hasStepsInFlight bool) (step MoveStep, found bool) {
+	const visitCount = 2048
 	t, scan := s.slots, &s.slots.purge
-	if scan.purgeNumber != t.PurgeNumber {
+	switch {
+	case scan.purgeNumber != t.PurgeNumber:
+		s.beginPurgeScan()
+	case !scan.isComplete():
+	case hasStepsInFlight:
+		return step, false
+	case len(scan.unapplied) == 0 || defect.Move == defect.PurgeIgnoresLostSteps:
+		return MoveStep{Kind: StepEndPurge, Epoch: t.Epoch, Number: scan.purgeNumber}, true
+	default:
 		s.beginPurgeScan()
 	}
-	step.Kind, step.Epoch = StepPurge, t.Epoch
-	if len(step.Data) == 0 {
-		scan.valueSize = 0
-	}
-	for remaining := visitCount; remaining > 0 && !isReady; remaining-- {
-		if len(scan.cells)+len(scan.requests) == 0 {
-			if !scan.hasFound {
-				*step = MoveStep{Kind: StepEndPurge, Epoch: t.Epoch, Number: scan.purgeNumber}
-			}
-			scan.purgeNumber = 0
-			return !scan.hasFound || len(step.Data) > 0
-		}
+	for remaining := visitCount; remaining > 0 && !found && !scan.isComplete(); remaining-- {
 		if kind, name, valueSize := s.visitNextRecord(); s.isPurged(kind, name) {
-			step.Data, scan.hasFound = wire.AppendBytes(append(step.Data, byte(kind)), name), true
+			scan.names = wire.AppendBytes(append(scan.names, byte(kind)), name)
 			scan.valueSize += valueSize
-			isReady = len(step.Data)+ComputeCopyCost(scan.valueSize) >= maxSize
+			found = len(scan.names)+ComputeCopyCost(scan.valueSize) >= maxSize
 		}
 	}
-	return isReady
+	if !found && (!scan.isComplete() || len(scan.names) == 0) {
+		return step, false
+	}
+	step = MoveStep{Kind: StepPurge, Epoch: t.Epoch, Data: scan.names}
+	scan.unapplied[xxhash.Sum64(scan.names)] = true
+	scan.names, scan.valueSize = make([]byte, 0, len(scan.names)), 0
+	return step, true
 }
+
+func (p *purgeScan) isComplete() bool { return len(p.cells)+len(p.requests) == 0 }
 
 func (s *State) beginPurgeScan() {
 	scan := &s.slots.purge
-	*scan = purgeScan{purgeNumber: s.slots.PurgeNumber}
+	*scan = purgeScan{purgeNumber: s.slots.PurgeNumber, unapplied: map[uint64]bool{}}
 	for tableIndex, table := range s.listTables() {
 		for class := range table.cells.arrays {
 			scan.cells = append(scan.cells, cellCursor{tableIndex, class, table.cells.arrays[class].cellCount})
@@ -124,6 +134,7 @@ func findRecordSlot(kind RecordKind, name []byte) int {
 }
 
 func (s *State) purgeRecords(data []byte) (isValid bool) {
+	delete(s.slots.purge.unapplied, xxhash.Sum64(data))
 	reader := wire.NewReader(data)
 	for reader.Len() > 0 {
 		kind, name := RecordKind(readByte(&reader)), reader.ReadBytes()

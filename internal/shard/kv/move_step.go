@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -86,18 +87,64 @@ type MoveStep struct {
 	// Timestamp is at least that of the entry of another shard that has caused the step, or 0. It is not part of the command:
 	// the leader makes it the ClockSettings.Floor of the entry. Release 0.5.0 refuses a request body that has the field.
 	Timestamp Timestamp `json:",omitempty"`
+	// Rate is not part of the command either. It is the pace, in bytes a second, of the purge after a StepFinish, or of a run of steps.
+	Rate int64 `json:",omitempty"`
 }
+
+// IsPaced reports whether m may be part of a run.
+func (m *MoveStep) IsPaced() bool { return m.Kind == StepChunk || m.Kind == StepEffects }
+
+// MaxStepDataSize bounds the Data of a paced step, so that its command fits MaxCommandSize.
+const MaxStepDataSize = MaxCommandSize - stepHeaderSize
+
+// stepHeaderSize exceeds the encoding of most steps, apart from their Data.
+const stepHeaderSize = 128
 
 // AppendCommand appends the OpMoveStep of m.
 func (m *MoveStep) AppendCommand(buffer []byte) []byte {
-	encoded := slot.AppendSet(wire.AppendUint(wire.AppendUint([]byte{byte(m.Kind)}, m.ID), m.Epoch), m.Slots)
+	return AppendCommand(buffer, &Command{Op: OpMoveStep, Expected: m.appendStep(make([]byte, 0, stepHeaderSize+len(m.Data)))})
+}
+
+func (m *MoveStep) appendStep(buffer []byte) []byte {
+	encoded := slot.AppendSet(wire.AppendUint(wire.AppendUint(append(buffer, byte(m.Kind)), m.ID), m.Epoch), m.Slots)
 	encoded = wire.AppendBool(wire.AppendUint(wire.AppendUint(encoded, m.ExportID), m.Number), m.IsLast)
 	encoded = binary.AppendVarint(m.NextPosition.appendPosition(m.Position.appendPosition(encoded)), int64(m.SourceTime))
 	encoded = m.Target.appendTarget(wire.AppendBytes(wire.AppendUint(encoded, m.ReservedSize), m.Data))
 	if m.LastGeneration != noGeneration {
 		encoded = wire.AppendUint(encoded, m.LastGeneration)
 	}
-	return AppendCommand(buffer, &Command{Op: OpMoveStep, Expected: encoded})
+	return encoded
+}
+
+// EncodeMoveSteps encodes steps for a leader, with the Timestamp and the Rate of each.
+func EncodeMoveSteps(steps []MoveStep) []byte {
+	size := len(steps) * stepHeaderSize
+	for index := range steps {
+		size += len(steps[index].Data)
+	}
+	var encoded []byte
+	buffer := make([]byte, 0, size)
+	for index := range steps {
+		step := &steps[index]
+		encoded = step.appendStep(encoded[:0])
+		buffer = wire.AppendBytes(wire.AppendUint(wire.AppendUint(buffer, step.Timestamp), step.Rate), encoded)
+	}
+	return buffer
+}
+
+// DecodeMoveSteps returns steps that alias data.
+func DecodeMoveSteps(data []byte) (steps []MoveStep, err error) {
+	reader := wire.NewReader(data)
+	for reader.Len() > 0 {
+		timestamp, rate := readTimestamp(&reader), readAmount(&reader)
+		step, err := decodeMoveStep(reader.ReadBytes())
+		if err = cmp.Or(reader.Err(), err); err != nil {
+			return nil, fmt.Errorf("step %d: %w", len(steps), err)
+		}
+		step.Timestamp, step.Rate = timestamp, rate
+		steps = append(steps, *step)
+	}
+	return steps, nil
 }
 
 // getMoveStepVersion is GetRequiredVersion for an OpMoveStep.
@@ -180,7 +227,9 @@ func (s *State) applyMoveStep(step *MoveStep) (isApplied bool) {
 		return t.HighestID == step.ID
 	case StepBegin:
 		isApplied = t.beginMove(step, SlotServed, PhaseExporting)
-		t.needsDeadlinePass = t.needsDeadlinePass || isApplied
+		if t.needsDeadlinePass = t.needsDeadlinePass || isApplied; isApplied && s.version >= raft.FeatureVersionMoveTail {
+			t.tail = &moveTail{start: EffectPosition{RecordCount: s.feed.ring.end.recordCount}}
+		}
 		return isApplied
 	case StepOpen:
 		return s.openImport(step)

@@ -54,12 +54,33 @@ func (s *testShard) checkStep(expected ResultKind, step MoveStep) {
 }
 
 func (s *testShard) purgeSlots() {
-	for step := (MoveStep{}); s.NeedsPurge(); {
-		if s.ExtendPurgeStep(&step, 8<<10) {
+	for s.NeedsPurge() {
+		if step, found := s.ContinuePurge(8<<10, false); found {
 			s.checkStep(ResultOK, step)
-			step = MoveStep{}
 		}
 	}
+}
+
+// readChunks returns the numbered chunks of export, and calls beforeRead before each part of its scan.
+func (s *testShard) readChunks(id MoveID, export *SlotExport, beforeRead func()) (chunks []MoveStep) {
+	for len(chunks) == 0 || !chunks[len(chunks)-1].IsLast {
+		beforeRead()
+		batch, err := s.ReadSlotExport(export, 1)
+		checkNoError(s.t, err)
+		for _, step := range batch.Steps {
+			step.ID, step.Number = id, uint64(len(chunks))
+			chunks = append(chunks, step)
+		}
+	}
+	return chunks
+}
+
+// exportSlots returns the StepOpen and the chunks of the move id, which has begun.
+func (s *testShard) exportSlots(id MoveID) []MoveStep {
+	export, open, err := s.BeginSlotExport(id, 16<<10)
+	checkNoError(s.t, err)
+	defer s.EndSlotExport(export)
+	return append([]MoveStep{open}, s.readChunks(id, export, func() {})...)
 }
 
 // testMove makes the steps of one move without faults.
@@ -70,13 +91,7 @@ type testMove struct {
 
 func (m testMove) copySlots(slots slot.Set) {
 	m.source.checkStep(ResultOK, MoveStep{Kind: StepBegin, ID: m.id, Slots: slots})
-	chunks := takeSnapshot(m.source.State)
-	export, err := NewSlotExport(m.id, 1, 16<<10, chunks[0])
-	checkNoError(m.source.t, err)
-	for _, chunk := range chunks[1:] {
-		checkNoError(m.source.t, export.AddChunk(chunk))
-	}
-	for step, found := export.TakeStep(); found; step, found = export.TakeStep() {
+	for _, step := range m.source.exportSlots(m.id) {
 		m.target.checkStep(ResultOK, step)
 	}
 }

@@ -218,9 +218,7 @@ func TestPinnedIDsReachOnlyATargetWithTheirFeatureVersion(t *testing.T) {
 	require.True(t, isPinned(h.runChange(OpCapture, h.hold, 0)))
 
 	h.shard.checkStep(ResultOK, MoveStep{Kind: StepBegin, ID: h.move.id + 1, Slots: everySlot})
-	export, err := NewSlotExport(h.move.id+1, 1, 16<<10, takeSnapshot(h.shard.State)[0])
-	require.NoError(t, err)
-	open, _ := export.TakeStep()
+	open := h.shard.exportSlots(h.move.id + 1)[0]
 	require.Equal(t, raft.FeatureVersionPinnedIDs, GetRequiredVersion(open.AppendCommand(nil)))
 	require.True(t, open.HasPinnedIDs)
 }

@@ -18,7 +18,7 @@ import (
 func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
 	return decodeChunk(chunk, func(record *Record) error {
 		switch record.Kind {
-		case recordChangeLog, recordScript, recordFeedHeader, recordFeedData, recordExpiredKey, recordSlots:
+		case recordChangeLog, recordScript, recordFeedHeader, recordFeedData, recordExpiredKey, recordSlots, recordMoveTail:
 			return nil
 		default:
 			return visit(*record)
@@ -84,7 +84,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		record.changes = readChangeLog(reader)
 	case recordFeedHeader:
 		record.feedHeader = readFeedHeader(reader)
-	case recordFeedData, recordScript, recordSlots:
+	case recordFeedData, recordScript, recordSlots, recordMoveTail:
 		record.Value = reader.ReadBytes()
 	default:
 		reader.Fail("snapshot record kind %d is unknown", record.Kind)
@@ -118,6 +118,8 @@ func (s *State) restoreRecord(record *Record) error {
 		s.changes = *record.changes
 	case recordSlots:
 		return s.restoreSlots(record.Value)
+	case recordMoveTail:
+		return s.restoreMoveTail(record.Value)
 	case recordScript:
 		s.scripts.addScript(record.Value)
 	case recordFeedHeader:

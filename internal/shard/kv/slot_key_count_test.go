@@ -38,7 +38,10 @@ func TestServedKeyCountEqualsAScan(t *testing.T) {
 						counter.continuePass(&s.keys, size)
 					}
 				case 6:
-					if step := (MoveStep{}); s.NeedsPurge() && s.ExtendPurgeStep(&step, 1) {
+					if !s.NeedsPurge() {
+						break
+					}
+					if step, found := s.ContinuePurge(1, false); found {
 						s.checkStep(ResultOK, step)
 					}
 				default:

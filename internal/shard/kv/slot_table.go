@@ -36,6 +36,7 @@ type slotTable struct {
 	hash, servedChecksum  uint64
 	served, servedMirror  slotBitmap
 	needsPurge, isCorrupt bool
+	exportState
 
 	// These differ between replicas.
 	purge purgeScan
@@ -58,6 +59,7 @@ func (s *State) sealSlotTable() {
 	t.needsPurge = slices.ContainsFunc(t.Runs, func(run SlotRun) bool { return run.State == SlotPurging })
 	t.servedMirror, t.servedChecksum = t.served, t.served.computeChecksum()
 	s.updateSlotCounters()
+	s.updateExportState()
 }
 
 func (t *slotTable) servesSlot(number int) bool {
@@ -103,7 +105,7 @@ func (t *slotTable) appendElement(buffer []byte) []byte {
 	if t == nil {
 		return buffer
 	}
-	return wire.AppendBytes(append(buffer, byte(recordSlots)), t.appendStatus(nil))
+	return t.appendTailElement(wire.AppendBytes(append(buffer, byte(recordSlots)), t.appendStatus(nil)))
 }
 
 func (s *State) restoreSlots(encoded []byte) error {

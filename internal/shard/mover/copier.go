@@ -1,7 +1,6 @@
 package mover
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,99 +10,158 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// copier reads one snapshot of the source.
+// releaseStepCount gives, from Options.StepSize, the effects that may be left to the release. The default is half of kv.MaxRemainderSize.
+const releaseStepCount = 4
+
+// copier passes the steps of one export to the target.
 type copier struct {
-	// export is nil until a suitable snapshot is open. snapshot is nil again after its last chunk.
-	snapshot ChunkReader
-	export   *kv.SlotExport
-	buffer   []byte
-	// steps have been read, and the target is not known to have applied them.
+	// export is nil until openStep is known.
+	export   Export
+	openStep kv.MoveStep
+	// steps have been read, and the target is not known to have applied them. They are all chunks, or all effects.
 	steps []kv.MoveStep
+	// batch is the last result of export, without its steps.
+	batch      kv.ExportBatch
+	chunkCount uint64
+	// isScanned is true once the last chunk has been read.
+	isScanned bool
+	// isReleaseRefused is true from a refused release until the next run.
+	isReleaseRefused bool
 }
 
-func (c *copier) closeSnapshot() (err error) {
-	if c.snapshot != nil {
-		err, c.snapshot = c.snapshot.Close(), nil
+func (c *copier) closeExport() {
+	if c.export != nil {
+		c.export.Close()
 	}
-	return err
 }
 
-// openExport may be repeated after an error.
-func (c *copier) openExport(options *Options) (err error) {
-	if c.snapshot, err = options.Source.OpenSnapshot(); err != nil {
-		c.snapshot = nil
-		return err
-	}
-	if c.buffer, err = c.snapshot.ReadChunk(c.buffer); err == nil {
-		c.export, err = kv.NewSlotExport(options.ID, options.ExportID, options.StepSize, c.buffer)
-	}
-	if err != nil {
-		c.export = nil
-		return errors.Join(err, c.closeSnapshot())
-	}
-	return nil
-}
-
-// readStep appends to steps.
-func (c *copier) readStep() (err error) {
-	step, found := c.export.TakeStep()
-	for ; !found; step, found = c.export.TakeStep() {
-		if c.buffer, err = c.snapshot.ReadChunk(c.buffer); err == nil {
-			err = c.export.AddChunk(c.buffer)
-		}
+// openExport may be repeated.
+func (m *Mover) openExport() error {
+	if c := &m.copier; c.export == nil {
+		export, openStep, err := m.options.Source.OpenExport(m.options.ID, m.options.StepSize)
 		if err != nil {
-			return err
+			return fmt.Errorf("begin the source's export: %w", err)
 		}
-	}
-	if c.steps = append(c.steps, step); step.IsLast {
-		return c.closeSnapshot()
+		c.export, c.openStep = export, openStep
+		c.openStep.ExportID = m.options.ExportID
 	}
 	return nil
 }
 
-// copyChunk proposes the next steps of the export. Replicas order their records differently, so only
-// the mover that has opened an import can complete its chunks. The others wait for it until StallTimeout.
-func (m *Mover) copyChunk(now clock.Instant, source, target *Status) (delay time.Duration, err error) {
-	c, isOpen := &m.copier, target.GetPhase(m.options.ID) == kv.PhaseCopying
-	switch {
-	case isOpen && target.Move.ExportID != m.options.ExportID && defect.Move != defect.ExportsMixed,
-		!isOpen && !target.CanBegin(m.options.Slots, kv.SlotAbsent):
+func (m *Mover) openImport(source, target *Status) (delay time.Duration, err error) {
+	if !target.CanBegin(m.options.Slots, kv.SlotAbsent) {
 		return retryDelay, nil
-	case c.export == nil:
-		if err := c.openExport(&m.options); err != nil {
-			return retryDelay, fmt.Errorf("open the source's snapshot: %w", err)
-		}
-	case isOpen:
-		// The replies to those steps were lost.
-		c.steps = slices.DeleteFunc(c.steps, func(step kv.MoveStep) bool { return step.Kind == kv.StepOpen || step.Number < target.Move.ChunkCount })
 	}
-	maxCount := m.pacer.beginRound(now, m.options.StepSize)
-	if !isOpen || target.Timestamp == 0 { // A shard without a timestamp may run the previous release.
-		maxCount = 1
+	if err := m.openExport(); err != nil {
+		return retryDelay, err
 	}
-	for len(c.steps) < maxCount && c.snapshot != nil && measureSteps(c.steps) < maxCount*m.options.StepSize {
-		if err := c.readStep(); err != nil {
-			m.Cancel(fmt.Errorf("read the source's snapshot: %w", err))
+	m.copier.openStep.ReservedSize = estimateMoveSize(source)
+	m.pacer.expectedSize = m.copier.openStep.ReservedSize
+	return m.proposeToTarget(m.copier.openStep)
+}
+
+// continueImport sends the next chunks, and then the effects, until a release can store those that the target lacks.
+func (m *Mover) continueImport(now clock.Instant, isFollowing bool) (delay time.Duration, err error) {
+	c := &m.copier
+	if err := m.openExport(); err != nil {
+		return retryDelay, err
+	}
+	m.dropAppliedSteps()
+	runSize, readsEffects := m.pacer.beginRound(now), c.isScanned && isFollowing && (len(c.steps) == 0 || c.steps[0].Kind == kv.StepEffects)
+	if !c.isScanned || readsEffects {
+		if err := m.readSteps(runSize); err != nil {
+			m.Cancel(fmt.Errorf("read the source's export: %w", err))
 			return 0, m.cause
 		}
 	}
-	steps := c.steps[:min(len(c.steps), maxCount)]
-	if len(steps) == 0 {
+	releaseSize := releaseStepCount * m.options.StepSize
+	if rate, isDue := m.limiter.updateRate(now, &c.batch, readsEffects, releaseSize); isDue {
+		if err := m.options.Source.LimitWrites(m.options.ID, rate); err == nil { // The next round repeats a failed call.
+			m.limiter.recordCall(now)
+		}
+	}
+	switch {
+	case readsEffects && c.batch.BacklogSize == 0 && measureSteps(c.steps) <= releaseSize && (!c.isReleaseRefused || len(c.steps) == 0):
+		return m.proposeRelease()
+	case len(c.steps) > 0:
+		return m.proposeRun(runSize)
+	case c.isScanned: // The target's status is outdated.
 		return retryDelay, nil
 	}
-	if steps[0].Kind == kv.StepOpen {
-		steps[0].ReservedSize = estimateMoveSize(source)
+	m.progressTime = now // The scan has passed only records of other slots.
+	return 0, nil
+}
+
+// dropAppliedSteps handles lost replies, and the steps of other movers.
+func (m *Mover) dropAppliedSteps() {
+	c, known := &m.copier, &m.progress
+	c.steps = slices.DeleteFunc(c.steps, func(step kv.MoveStep) bool {
+		return step.Kind == kv.StepChunk && step.Number < known.chunkCount || step.Kind == kv.StepEffects && !known.position.IsBefore(step.NextPosition)
+	})
+	if len(c.steps) > 0 && c.steps[0].Kind == kv.StepEffects && c.steps[0].Position.IsBefore(known.position) {
+		c.steps[0].Position = known.position // The target may repeat effects, as in an activation.
 	}
-	if delay, err = m.proposeToTarget(steps...); delay == 0 {
-		c.steps = c.steps[len(steps):]
+}
+
+// readSteps fills copier.steps up to runSize.
+func (m *Mover) readSteps(runSize int) (err error) {
+	c := &m.copier
+	if c.batch, err = c.export.ReadBatch(runSize - measureSteps(c.steps)); err != nil {
+		return err
 	}
-	return max(delay, m.pacer.endRound(now, len(steps), measureSteps(steps), err != nil, m.options.IsCongested())), err
+	for _, step := range c.batch.Steps {
+		if step.Kind == kv.StepChunk {
+			step.ExportID, step.Number = m.options.ExportID, c.chunkCount
+			c.chunkCount, c.isScanned = c.chunkCount+1, step.IsLast
+		}
+		c.steps = append(c.steps, step)
+	}
+	c.batch.Steps = nil
+	m.dropAppliedSteps()
+	return nil
+}
+
+func (m *Mover) proposeRelease() (delay time.Duration, err error) {
+	c := &m.copier
+	if defect.Move == defect.ActivateBeforeRelease {
+		step := kv.MoveStep{Kind: kv.StepActivate, Position: m.progress.position, SourceTime: c.batch.SourceTime}
+		for _, effects := range c.steps {
+			step.Data = append(step.Data, effects.Data...)
+		}
+		return m.proposeToTarget(step)
+	}
+	delay, err = m.proposeToSource(kv.MoveStep{Kind: kv.StepRelease, Position: m.progress.position})
+	c.isReleaseRefused = delay > 0
+	return delay, err
+}
+
+// proposeRun takes at least one step.
+func (m *Mover) proposeRun(runSize int) (delay time.Duration, err error) {
+	c, stepCount, size := &m.copier, 0, 0
+	for ; stepCount < len(c.steps) && size < runSize; stepCount++ {
+		step := &c.steps[stepCount]
+		m.addressToTarget(step)
+		// A slower pace of the effects would only add to them.
+		if step.Rate, size = m.pacer.rate, size+len(step.Data); step.Kind == kv.StepEffects {
+			step.Rate, step.SourceTime = maxRate, c.batch.SourceTime
+		}
+	}
+	last := c.steps[stepCount-1]
+	isApplied, err := m.options.Target.ProposeRun(slices.Clone(c.steps[:stepCount]))
+	m.pacer.endRound(size, err != nil, m.options.IsCongested(), last.Kind == kv.StepEffects)
+	if c.isReleaseRefused = false; isApplied {
+		c.steps = slices.Delete(c.steps, 0, stepCount)
+		if last.Kind == kv.StepEffects {
+			m.limiter.forwardedSize += int64(size)
+		}
+	}
+	return convertResult(&last, isApplied, err)
 }
 
 // measureSteps returns the size of their data. A step with a large value exceeds Options.StepSize.
 func measureSteps(steps []kv.MoveStep) (size int) {
-	for _, step := range steps {
-		size += len(step.Data)
+	for index := range steps {
+		size += len(steps[index].Data)
 	}
 	return size
 }

@@ -23,7 +23,7 @@ const (
 	maxSourceStall = 30 * time.Second
 )
 
-// The causes of a cancellation, besides the argument of Cancel, replica.ErrImportTooLarge and kv.ErrFeedTrimmed.
+// The causes of a cancellation, besides the argument of Cancel, replica.ErrImportTooLarge and the errors of an Export.
 var (
 	ErrStalled    = errors.New("the move has made no progress")
 	errTimeOffset = errors.New("a stall of the source's log time would postpone the expiry of only some records")
@@ -46,14 +46,15 @@ func ComputeImportLimit(memoryLimit int64) int64 { return memoryLimit - memoryLi
 // Options configures a Mover.
 type Options struct {
 	Plan
-	Source, Target Shard
+	Source Source
+	Target Target
 	// ExportID must be random, and differ between all movers of the plan.
 	ExportID uint64
 	// StallTimeout is the time without progress after which a move that is not released is cancelled.
 	StallTimeout time.Duration
 	// IsCongested reports whether the latency of the clients of either shard exceeds its target.
 	IsCongested func() bool
-	// StepSize is the size of the records in one step, and of the effects in one read of the feed. It has a default.
+	// StepSize is the size of the records or effects in one step. It has a default.
 	StepSize int
 }
 
@@ -83,7 +84,7 @@ type Mover struct {
 	options Options
 	pacer   pacer
 	copier  copier
-	effects effectFollower
+	limiter writeLimiter
 	// progress holds the maximum of each field that any status has shown. It last changed at progressTime, unless !hasStarted.
 	progress     progress
 	progressTime clock.Instant
@@ -103,7 +104,7 @@ func New(options Options) (*Mover, error) {
 		return nil, err
 	}
 	options.StepSize = cmp.Or(options.StepSize, defaultStepSize)
-	return &Mover{options: options, effects: effectFollower{maxReadCount: 1}}, nil
+	return &Mover{options: options}, nil
 }
 
 // Cancel makes AdvanceMove end the move, unless the source releases the slots first.
@@ -112,10 +113,10 @@ func (m *Mover) Cancel(cause error) { m.cause = cmp.Or(m.cause, cause) }
 // GetCause returns the reason for OutcomeCancelled.
 func (m *Mover) GetCause() error { return cmp.Or(m.cause, ErrSuperseded) }
 
-// Close releases the source's snapshot.
-func (m *Mover) Close() error { return m.copier.closeSnapshot() }
+// Close ends the source's export.
+func (m *Mover) Close() { m.copier.closeExport() }
 
-// AdvanceMove reads both shards, and proposes at most one step, or one run of chunks. While the outcome is pending, the caller
+// AdvanceMove reads both shards, and proposes at most one step, or one run of chunks or effects. While the outcome is pending, the caller
 // repeats the call after delay, also after an error.
 func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Duration, err error) {
 	source, err := m.options.Source.ReadStatus()
@@ -133,7 +134,7 @@ func (m *Mover) AdvanceMove(now clock.Instant) (outcome Outcome, delay time.Dura
 	m.checkProgress(now, &source, &target)
 	m.checkTimeOffset(now, &target)
 	delay, err = m.proposeNextStep(now, &source, &target)
-	if errors.Is(err, replica.ErrImportTooLarge) || errors.Is(err, kv.ErrFeedTrimmed) {
+	if errors.Is(err, replica.ErrImportTooLarge) {
 		m.Cancel(err)
 	}
 	return OutcomePending, delay, err
@@ -195,7 +196,7 @@ func (m *Mover) proposeNextStep(now clock.Instant, source, target *Status) (dela
 	isFollowing := target.GetPhase(plan.ID) == kv.PhaseFollowing
 	switch phase := source.GetPhase(plan.ID); {
 	case phase == kv.PhaseReleased && (plan.isActivated(target) || isFollowing && defect.Move == defect.FinishBeforeActivate):
-		return m.proposeToSource(kv.MoveStep{Kind: kv.StepFinish})
+		return m.proposeToSource(kv.MoveStep{Kind: kv.StepFinish, Rate: m.pacer.rate})
 	case phase == kv.PhaseReleased:
 		return m.proposeToTarget(kv.MoveStep{Kind: kv.StepActivate, Position: source.Move.Position, Data: source.Move.Remainder, SourceTime: source.Move.ReleaseTime})
 	case plan.hasEnded(source), isFollowing && phase == kv.PhaseIdle && defect.Move == defect.DiscardOnStaleStatus:
@@ -206,46 +207,41 @@ func (m *Mover) proposeNextStep(now clock.Instant, source, target *Status) (dela
 		return retryDelay, nil
 	case phase == kv.PhaseIdle:
 		return m.proposeToSource(kv.MoveStep{Kind: kv.StepBegin, Slots: plan.Slots, Target: kv.MoveTarget{Shard: plan.TargetShard, Epoch: plan.TargetEpoch}})
-	case isFollowing && target.Move.ExportID != m.options.ExportID && defect.Move != defect.ExportsMixed:
-		// Only the mover that has opened the import knows its first offset. The others wait for it until StallTimeout.
+	case !target.GetPhase(plan.ID).IsImport():
+		return m.openImport(source, target)
+	case target.Move.ExportID != m.options.ExportID && defect.Move != defect.ExportsMixed:
+		// Replicas order their records differently, and only the mover that has opened the import knows its first offset.
+		// The others wait for it until StallTimeout.
 		return retryDelay, nil
-	case isFollowing:
-		return m.followEffects()
 	}
-	return m.copyChunk(now, source, target)
+	return m.continueImport(now, isFollowing)
 }
 
 // The following methods return a delay of 0 only if the step was applied.
 
 func (m *Mover) proposeToSource(step kv.MoveStep) (delay time.Duration, err error) {
 	step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.SourceEpoch, m.sourceFloor
-	return proposeSteps(m.options.Source, step)
+	isApplied, err := m.options.Source.ProposeStep(step)
+	return convertResult(&step, isApplied, err)
 }
 
-// proposeToTarget takes several steps only if they are chunks.
-func (m *Mover) proposeToTarget(steps ...kv.MoveStep) (delay time.Duration, err error) {
-	for index := range steps {
-		step := &steps[index]
-		step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.TargetEpoch, m.targetFloor
-	}
-	return proposeSteps(m.options.Target, steps...)
+func (m *Mover) proposeToTarget(step kv.MoveStep) (delay time.Duration, err error) {
+	m.addressToTarget(&step)
+	isApplied, err := m.options.Target.ProposeStep(step)
+	return convertResult(&step, isApplied, err)
 }
 
-func proposeSteps(shard Shard, steps ...kv.MoveStep) (delay time.Duration, err error) {
-	step := steps[0]
-	var isApplied bool
-	if len(steps) == 1 {
-		isApplied, err = shard.ProposeStep(step)
-	} else {
-		isApplied, err = shard.ProposeChunks(steps)
-	}
-	if errors.Is(err, replica.ErrImportTooLarge) {
+func (m *Mover) addressToTarget(step *kv.MoveStep) {
+	step.ID, step.Epoch, step.Timestamp = m.options.ID, m.options.TargetEpoch, m.targetFloor
+}
+
+func convertResult(step *kv.MoveStep, isApplied bool, err error) (delay time.Duration, _ error) {
+	switch {
+	case errors.Is(err, replica.ErrImportTooLarge):
 		return retryDelay, err
-	}
-	if err != nil {
+	case err != nil:
 		return retryDelay, fmt.Errorf("propose a step of kind %d for plan %d: %w", step.Kind, step.ID, err)
-	}
-	if !isApplied {
+	case !isApplied:
 		return retryDelay, nil
 	}
 	return 0, nil

@@ -20,19 +20,18 @@ import (
 
 var lowerHalf, upperHalf = slot.Set{{Last: slot.Count/2 - 1}}, slot.Set{{First: slot.Count / 2, Last: slot.Count - 1}}
 
-// localShard is a Shard of one state. It is also the ChunkReader of its snapshot.
+// localShard is a Source and a Target of one state. It is also its Export.
 type localShard struct {
 	// Only the first half of the run of chunks with the number failingChunkRun is applied.
 	chunkRunCount, failingChunkRun int
 	state                          *kv.State
 	index                          raft.Index
-	snapshot                       *kv.Snapshot
+	export                         *kv.SlotExport
 	isFull                         bool
-	reportedTimestamp              kv.Timestamp
 	// feedCapacity applies from the next entry on.
 	feedCapacity int64
-	// afterSnapshot, unless nil, is applied once a snapshot has begun.
-	afterSnapshot *kv.Command
+	// afterOpen, unless nil, is applied once an export has begun.
+	afterOpen *kv.Command
 }
 
 func newLocalShard(t *testing.T) *localShard {
@@ -48,24 +47,24 @@ func newAdoptedShard(t *testing.T, slots slot.Set) *localShard {
 	return s
 }
 
-func (s *localShard) ReadStatus() (Status, error) {
-	status := NewStatus(s.state)
-	status.Timestamp = s.reportedTimestamp
-	return status, nil
+func (s *localShard) ReadStatus() (Status, error) { return NewStatus(s.state), nil }
+
+func (s *localShard) applyCommand(encoded []byte) (result kv.Result, err error) {
+	s.index++
+	s.state.TrackChanges(raft.Position{Term: 1, Index: s.index}, raft.FeatureVersionMoveTail)
+	err = s.state.ApplyBatch(wire.AppendBytes(s.state.AppendStamp(nil, kv.Stamp{FeedCapacity: s.feedCapacity}), encoded), &result, nil)
+	return result, err
 }
 
 func (s *localShard) ProposeStep(step kv.MoveStep) (isApplied bool, err error) {
 	if s.isFull && step.Kind == kv.StepChunk {
 		return false, replica.ErrImportTooLarge
 	}
-	s.index++
-	s.state.TrackChanges(raft.Position{Term: 1, Index: s.index}, raft.FeatureVersionMoves)
-	var result kv.Result
-	err = s.state.ApplyBatch(wire.AppendBytes(s.state.AppendStamp(nil, kv.Stamp{FeedCapacity: s.feedCapacity}), step.AppendCommand(nil)), &result, nil)
+	result, err := s.applyCommand(step.AppendCommand(nil))
 	return result.Kind == kv.ResultOK, err
 }
 
-func (s *localShard) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error) {
+func (s *localShard) ProposeRun(steps []kv.MoveStep) (isApplied bool, err error) {
 	s.chunkRunCount++
 	for index := 0; index < len(steps) && err == nil; index++ {
 		if s.chunkRunCount == s.failingChunkRun && index == len(steps)/2 {
@@ -76,26 +75,27 @@ func (s *localShard) ProposeChunks(steps []kv.MoveStep) (isApplied bool, err err
 	return isApplied, err
 }
 
-func (s *localShard) OpenSnapshot() (ChunkReader, error) {
-	if s.snapshot = s.state.BeginSnapshot(); s.afterSnapshot != nil {
-		return s, s.state.ApplyCommand(kv.AppendCommand(nil, s.afterSnapshot), new(kv.Result))
+func (s *localShard) OpenExport(id kv.MoveID, stepSize int) (_ Export, openStep kv.MoveStep, err error) {
+	if s.export, openStep, err = s.state.BeginSlotExport(id, stepSize); err == nil && s.afterOpen != nil {
+		_, err = s.applyCommand(kv.AppendCommand(nil, s.afterOpen))
 	}
-	return s, nil
+	return s, openStep, err
 }
 
-func (s *localShard) ReadChunk(buffer []byte) ([]byte, error) {
-	buffer, _ = s.snapshot.AppendChunk(buffer[:0])
-	return buffer, nil
+// ReadBatch joins the parts of a scan, as a node does.
+func (s *localShard) ReadBatch(maxSize int) (batch kv.ExportBatch, err error) {
+	for steps := batch.Steps; ; steps = batch.Steps {
+		batch, err = s.state.ReadSlotExport(s.export, maxSize-measureSteps(steps))
+		isLast := len(batch.Steps) == 0 || batch.Steps[0].Kind == kv.StepEffects || batch.Steps[len(batch.Steps)-1].IsLast
+		if batch.Steps = append(steps, batch.Steps...); isLast {
+			return batch, err
+		}
+	}
 }
 
-func (s *localShard) Close() error {
-	s.snapshot.Close()
-	return nil
-}
+func (s *localShard) Close() { s.state.EndSlotExport(s.export) }
 
-func (s *localShard) ReadEffects(id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error) {
-	return s.state.ReadMoveEffects(id, position, maxSize)
-}
+func (*localShard) LimitWrites(kv.MoveID, int64) error { return nil }
 
 func (s *localShard) listServedSlots() slot.Set {
 	return new(s.state.GetSlotStatus()).ListSlots(kv.SlotServed)
@@ -107,7 +107,7 @@ func runMove(t *testing.T, id kv.MoveID, source, target *localShard) error {
 		Plan: Plan{ID: id, Slots: lowerHalf}, Source: source, Target: target, ExportID: 1, StallTimeout: time.Second, IsCongested: func() bool { return false },
 	})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, m.Close()) }()
+	defer m.Close()
 	for now := time.Duration(0); ; now += retryDelay {
 		require.Less(t, now, time.Minute)
 		switch outcome, _, _ := m.AdvanceMove(clock.Instant(now)); outcome {
@@ -136,7 +136,7 @@ func TestCancelledMoveNamesItsCauseAndKeepsTheSource(t *testing.T) {
 func TestSlotMovesIfItsLastWriteExceedsTheRemainder(t *testing.T) {
 	key, value := []byte("b"), make([]byte, kv.MaxRemainderSize+1)
 	source, target := newAdoptedShard(t, lowerHalf), newAdoptedShard(t, nil)
-	source.afterSnapshot = &kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{value}}
+	source.afterOpen = &kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{value}}
 	require.NoError(t, runMove(t, 2, source, target))
 	size, _ := target.state.GetValueSize(key)
 	require.Equal(t, len(value), size)
@@ -144,22 +144,16 @@ func TestSlotMovesIfItsLastWriteExceedsTheRemainder(t *testing.T) {
 
 func TestCopyNeedsFewRoundTripsAndContinuesAfterAPartialRun(t *testing.T) {
 	const keyCount, valueSize = 400, defaultStepSize / 2 // Each key fills a chunk.
-	for _, timestamp := range []kv.Timestamp{0, 1} {
-		source, target := newAdoptedShard(t, lowerHalf), newAdoptedShard(t, nil)
-		target.reportedTimestamp, target.failingChunkRun = timestamp, 10
-		for index := range keyCount {
-			command := kv.Command{Op: kv.OpSet, Keys: [][]byte{fmt.Append(nil, "{b}", index)}, Values: [][]byte{make([]byte, valueSize)}}
-			require.NoError(t, source.state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
-		}
-		require.NoError(t, runMove(t, 2, source, target))
-		require.Equal(t, keyCount, target.state.CountKeys())
-		if timestamp == 0 {
-			require.Zero(t, target.chunkRunCount, "the previous release takes no runs of chunks")
-		} else {
-			require.Greater(t, target.chunkRunCount, target.failingChunkRun)
-			require.Less(t, target.chunkRunCount, keyCount/5)
-		}
+	source, target := newAdoptedShard(t, lowerHalf), newAdoptedShard(t, nil)
+	target.failingChunkRun = 8
+	for index := range keyCount {
+		command := kv.Command{Op: kv.OpSet, Keys: [][]byte{fmt.Append(nil, "{b}", index)}, Values: [][]byte{make([]byte, valueSize)}}
+		require.NoError(t, source.state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
 	}
+	require.NoError(t, runMove(t, 2, source, target))
+	require.Equal(t, keyCount, target.state.CountKeys())
+	require.Greater(t, target.chunkRunCount, target.failingChunkRun)
+	require.Less(t, target.chunkRunCount, keyCount/10)
 }
 
 func TestPlanWithoutSlotsIsRefused(t *testing.T) {

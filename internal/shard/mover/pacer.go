@@ -8,43 +8,60 @@ import (
 
 const (
 	// The bounds of the rate of one move, in bytes a second.
-	minRate, maxRate = 256 << 10, 32 << 20
-	// MaxChunkCount bounds the steps of one Shard.ProposeChunks.
-	MaxChunkCount = 32
-	// A round that takes longer than maxRoundTrip halves the next, because the size of that round may be the cause.
-	maxRoundTrip = 2 * time.Second
+	minRate, maxRate = 256 << 10, 64 << 20
+	// Whatever the clients' latency, a move keeps the rate that copies its size in maxCopyDuration, up to maxFloorRate.
+	// On busy machines that latency is too high without any move.
+	maxCopyDuration, maxFloorRate = 30 * time.Second, 16 << 20
+	// The rate doubles in each round until the first congestion, and then rises by 1/riseDivisor.
+	riseDivisor = 8
+
+	// MaxRunSize bounds the data of one Target.ProposeRun, apart from its last step.
+	MaxRunSize = 4 << 20
+	minRunSize = 32 << 10
+	// A run lasts for minRunDuration plus three quarters of the previous round, so that round trips take a quarter of the time.
+	minRunDuration = 25 * time.Millisecond
+	// A round that takes longer than maxRoundDuration halves the next, because its size may be the cause.
+	maxRoundDuration = 2 * time.Second
 )
 
-// pacer halves the rate of a move after each round that finds the clients' latency too high, and otherwise raises it by
-// minRate for each step. A round holds as many chunks as that rate sends in a round trip.
+// pacer sets the rate at which the target's leader proposes the chunks, and the size of a run. It halves the rate after each
+// round that finds the clients' latency too high (journal/fast-slot-moves.md).
 type pacer struct {
 	rate int64
-	// The last round had stepCount steps. Its roundTrip is known at the start of the next, which is due at dueTime without it.
-	stepCount int
-	hasFailed bool
-	roundTrip time.Duration
-	dueTime   clock.Instant
+	// expectedSize is an estimate of the whole copy, of which sentSize has been proposed.
+	expectedSize, sentSize int64
+	wasCongested           bool
+	// The last run had runSize bytes. Its round began at roundTime.
+	runSize             int
+	hasFailed, isUrgent bool
+	roundTime           clock.Instant
 }
 
-// beginRound returns the number of steps of stepSize bytes that may be in flight together.
-func (p *pacer) beginRound(now clock.Instant, stepSize int) int {
-	if p.stepCount == 0 {
-		return 1
+// beginRound returns the size of the next run.
+func (p *pacer) beginRound(now clock.Instant) int {
+	duration := max(0, now.Sub(p.roundTime))
+	p.roundTime = now
+	p.rate = max(p.rate, minRate, min(max(p.expectedSize, p.sentSize)/int64(maxCopyDuration.Seconds()), maxFloorRate))
+	if p.hasFailed || duration > maxRoundDuration {
+		return max(1, p.runSize/2)
 	}
-	if p.roundTrip = max(0, now.Sub(p.dueTime)); p.hasFailed || p.roundTrip > maxRoundTrip {
-		return max(1, p.stepCount/2)
+	size := min(max(2*p.runSize, minRunSize), MaxRunSize)
+	if p.isUrgent {
+		return size
 	}
-	return min(1+int(p.roundTrip.Seconds()*float64(p.rate))/stepSize, 2*p.stepCount, MaxChunkCount)
+	return min(size, int(float64(p.rate)*(minRunDuration+min(duration, maxRoundDuration/2)*3/4).Seconds()))
 }
 
-// endRound returns the pause after the round that began at now, and had size bytes in stepCount steps.
-func (p *pacer) endRound(now clock.Instant, stepCount, size int, hasFailed, isCongested bool) time.Duration {
-	if hasFailed || isCongested {
-		p.rate = max(p.rate/2, minRate)
-	} else {
-		p.rate = min(p.rate+int64(stepCount)*minRate, maxRate)
+// endRound takes the outcome of a run of size bytes. isUrgent exempts the next from the rate.
+func (p *pacer) endRound(size int, hasFailed, isCongested, isUrgent bool) {
+	p.runSize, p.sentSize, p.hasFailed, p.isUrgent = size, p.sentSize+int64(size), hasFailed, isUrgent
+	switch {
+	case isUrgent:
+	case hasFailed || isCongested:
+		p.rate, p.wasCongested = max(p.rate/2, minRate), true
+	case p.wasCongested:
+		p.rate = min(p.rate+p.rate/riseDivisor, maxRate)
+	default:
+		p.rate = min(2*p.rate, maxRate)
 	}
-	delay := max(0, time.Duration(size)*time.Second/time.Duration(p.rate)-p.roundTrip)
-	p.stepCount, p.hasFailed, p.dueTime = stepCount, hasFailed, now.Add(delay)
-	return delay
 }

@@ -9,38 +9,44 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-func TestPacerReachesItsRateAtAnyRoundTrip(t *testing.T) {
-	const warmUpRoundCount, roundCount = 200, 200
-	for name, test := range map[string]struct {
-		latency                time.Duration
-		linkRate, expectedRate float64
-		isCongested            bool
-	}{
-		"one host":        {200 * time.Microsecond, 1e12, maxRate, false},
-		"zones":           {8 * time.Millisecond, 1e12, maxRate, false},
-		"congested":       {200 * time.Microsecond, 1e12, minRate, true},
-		"congested, slow": {400 * time.Millisecond, 1e12, minRate, true},
-		"narrow":          {time.Millisecond, 50_000, 50_000, false},
-	} {
-		var p pacer
-		var now, startTime clock.Instant
-		totalSize := 0
-		for round := range warmUpRoundCount + roundCount {
-			if round == warmUpRoundCount {
-				startTime, totalSize = now, 0
-			}
-			stepCount := p.beginRound(now, defaultStepSize)
-			size := stepCount * defaultStepSize
-			roundTrip := test.latency + time.Duration(float64(size)/test.linkRate*float64(time.Second))
-			require.LessOrEqual(t, roundTrip, 2*maxRoundTrip, name)
-			now, totalSize = now.Add(roundTrip+p.endRound(now, stepCount, size, false, test.isCongested)), totalSize+size
-		}
-		require.InEpsilon(t, test.expectedRate, float64(totalSize)/now.Sub(startTime).Seconds(), 0.01, name)
+// measureCopy returns the time for size bytes, if each round takes roundTrip besides the pace of its run.
+func measureCopy(size int64, roundTrip time.Duration, isCongested bool) (elapsed time.Duration) {
+	for p := (pacer{expectedSize: size}); p.sentSize < size; {
+		runSize := p.beginRound(clock.Instant(elapsed))
+		elapsed += roundTrip + time.Duration(runSize)*time.Second/time.Duration(p.rate)
+		p.endRound(runSize, false, isCongested, false)
+	}
+	return elapsed
+}
+
+func TestCopyReachesItsRateDespiteRoundTrips(t *testing.T) {
+	const size = 160 << 20
+	require.Less(t, measureCopy(size, 10*time.Millisecond, false), size/(40<<20)*time.Second)
+	require.Less(t, measureCopy(size, 800*time.Millisecond, false), size/(3<<20)*time.Second)
+}
+
+func TestLastingCongestionSlowsACopyToABoundedDuration(t *testing.T) {
+	for _, size := range []int64{16 << 20, 400 << 20} {
+		require.InDelta(t, maxCopyDuration*5/4, measureCopy(size, 10*time.Millisecond, true), float64(maxCopyDuration/4))
 	}
 }
 
-func TestPacerHalvesItsRateAndItsRoundAfterAFailure(t *testing.T) {
+func TestFailedOrSlowRoundHalvesTheNextRun(t *testing.T) {
 	p := pacer{rate: maxRate}
-	require.Equal(t, 2*time.Second, p.endRound(0, 8, maxRate, true, false))
-	require.Equal(t, 4, p.beginRound(p.dueTime.Add(maxRoundTrip), defaultStepSize))
+	p.endRound(MaxRunSize, true, false, false)
+	require.Equal(t, MaxRunSize/2, p.beginRound(0))
+	p.endRound(MaxRunSize/2, false, false, false)
+	require.Equal(t, MaxRunSize/4, p.beginRound(clock.Instant(maxRoundDuration+1)))
+}
+
+func TestRunOnANarrowLinkEndsBeforeItsTimeout(t *testing.T) {
+	const linkRate = 50_000
+	var p pacer
+	for now := clock.Instant(0); p.sentSize < 100*linkRate; {
+		runSize := p.beginRound(now)
+		duration := time.Duration(runSize) * time.Second / linkRate
+		require.LessOrEqual(t, duration, 2*maxRoundDuration)
+		now = now.Add(duration)
+		p.endRound(runSize, false, false, false)
+	}
 }

@@ -77,9 +77,8 @@ func (r *Reassignment) assignSlots(statuses []kv.SlotStatus, highest kv.Timestam
 	selected, err := selectCopies(statuses, r.rankCopy)
 	for index := 0; err == nil && index < len(statuses); index++ {
 		if participant := &r.Participants[index]; statuses[index].GetPhase(r.ID) == kv.PhaseFenced {
-			_, err = proposeSteps(participant.Shard, kv.MoveStep{
-				Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index], Timestamp: highest,
-			})
+			step := kv.MoveStep{Kind: kv.StepAssign, ID: r.ID, Epoch: participant.Epoch, Slots: selected[index], Timestamp: highest}
+			_, err = participant.Shard.ProposeStep(step)
 		}
 	}
 	return err

@@ -27,17 +27,27 @@ type Shard interface {
 	ReadStatus() (Status, error)
 	// ProposeStep is replica.Replica.ProposeMoveStep on the leader. After an error, the step may still be applied.
 	ProposeStep(step kv.MoveStep) (isApplied bool, err error)
-	// ProposeChunks proposes consecutive steps of the kind kv.StepChunk without waiting between them, and reports
-	// whether the last was applied. It needs raft.FeatureVersionCuts.
-	ProposeChunks(steps []kv.MoveStep) (isApplied bool, err error)
-	// OpenSnapshot returns a snapshot that is no older than the replica's present state.
-	OpenSnapshot() (ChunkReader, error)
-	// ReadEffects is kv.State.ReadMoveEffects.
-	ReadEffects(id kv.MoveID, position kv.EffectPosition, maxSize int) (kv.MoveStep, error)
 }
 
-// ChunkReader is the part of *storage.SnapshotReader that a move uses.
-type ChunkReader interface {
-	ReadChunk(buffer []byte) ([]byte, error)
-	Close() error
+// Source is the shard that has the slots.
+type Source interface {
+	Shard
+	// OpenExport is kv.State.BeginSlotExport on any replica.
+	OpenExport(id kv.MoveID, stepSize int) (Export, kv.MoveStep, error)
+	// LimitWrites is replica.Replica.LimitMovingWrites on the leader.
+	LimitWrites(id kv.MoveID, rate int64) error
+}
+
+// Target is the shard that gets the slots.
+type Target interface {
+	Shard
+	// ProposeRun is replica.Replica.ProposeMoveRun on the leader. It reports whether the last step was applied.
+	ProposeRun(steps []kv.MoveStep) (isApplied bool, err error)
+}
+
+// Export is a kv.SlotExport. Every error is final.
+type Export interface {
+	// ReadBatch is kv.State.ReadSlotExport, or joins the results of several calls for chunks.
+	ReadBatch(maxSize int) (kv.ExportBatch, error)
+	Close()
 }

@@ -26,7 +26,7 @@ func (o *outageMove) startMover(exportID uint64) {
 		Plan: Plan{ID: 2, Slots: lowerHalf}, Source: o.source, Target: o.target, ExportID: exportID, StallTimeout: time.Second, IsCongested: func() bool { return false },
 	})
 	require.NoError(o.t, err)
-	o.t.Cleanup(func() { require.NoError(o.t, m.Close()) })
+	o.t.Cleanup(m.Close)
 	o.mover = m
 }
 
@@ -51,7 +51,7 @@ func (o *outageMove) stallSourceClock(duration time.Duration) {
 // startOutageMove returns after the copy, and a later write of valueSize bytes.
 func startOutageMove(t *testing.T, valueSize int) *outageMove {
 	o := &outageMove{t: t, source: newAdoptedShard(t, lowerHalf), target: newAdoptedShard(t, nil)}
-	o.source.afterSnapshot = &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("b")}, Values: [][]byte{make([]byte, valueSize)}, TTL: keyTTL}
+	o.source.afterOpen = &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("b")}, Values: [][]byte{make([]byte, valueSize)}, TTL: keyTTL}
 	o.startMover(1)
 	require.Equal(t, OutcomePending, o.advanceUntil(o.target, kv.PhaseFollowing))
 	return o

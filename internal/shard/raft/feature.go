@@ -51,6 +51,8 @@ const (
 	FeatureVersionPinnedIDs = FeatureVersionCuts
 	// FeatureVersionImports means that every member applies the numbered writes of an import.
 	FeatureVersionImports = FeatureVersionCuts
+	// FeatureVersionMoveTail means that every member keeps the last effects of a slot move, and that its leaders take runs of steps.
+	FeatureVersionMoveTail = FeatureVersionCuts
 	// PreviousReleaseFeatureVersion is the newest version of the release from which a rolling upgrade is supported.
 	PreviousReleaseFeatureVersion = FeatureVersionConfirmedCommits
 )

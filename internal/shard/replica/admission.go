@@ -16,7 +16,7 @@ import (
 // ErrThrottled means that the write was not admitted yet. The caller may propose it again after the next Process.
 var ErrThrottled = errors.New("the write must wait for the commit of earlier writes")
 
-// ErrPaced is ErrThrottled for a bulk write that yields to payments. Writes of other classes may still be admitted.
+// ErrPaced is ErrThrottled for a bulk write that yields to payments, or a write that outruns a move. Other writes may still be admitted.
 var ErrPaced = errors.New("the bulk write must wait for its share of the shard's capacity")
 
 const (
@@ -47,8 +47,6 @@ const (
 
 // admissionControl holds the measurements from which the window is computed.
 type admissionControl struct {
-	// baseWindowSize is minWindowSize, or 0 while the window is closed for a release of slots.
-	baseWindowSize int
 	// withinTarget and withinMax measure the commits within the target latency and the maximum latency.
 	withinTarget, withinMax commitMeter
 	// steadySize is the last size of withinMax outside an overload. A load that needed no throttling is not
@@ -91,8 +89,7 @@ func (r *Replica) isWindowOpen(now clock.Instant) bool {
 		return false
 	}
 	backlogSize := r.core.GetBacklogSize() + len(r.writes.open) + r.writes.copyWeight + r.writes.openCopyWeight
-	baseSize := r.writes.admission.baseWindowSize
-	return backlogSize < baseSize || baseSize > 0 && backlogSize < r.computeWindowSize(now)
+	return backlogSize < minWindowSize || backlogSize < r.computeWindowSize(now)
 }
 
 func (r *Replica) computeWindowSize(now clock.Instant) int {

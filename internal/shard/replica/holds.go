@@ -108,7 +108,7 @@ func (r *Replica) proposeExpiries(now clock.Reading) (expiryCount int, hasMore b
 		}
 		command := kv.Command{Op: kv.OpExpireHold, Keys: [][]byte{key}, TargetID: holdID, Retention: retention}
 		expirer.encoded = kv.AppendCommand(expirer.encoded[:0], &command)
-		if err = r.ProposeWrite(&writepolicy.Write{Command: expirer.encoded, PrecedingSize: expirer.inFlightSize}, expirer); err == nil {
+		if err = r.ProposeWrite(&writepolicy.Write{Command: expirer.encoded, Slot: slot.ComputeSlot(key), PrecedingSize: expirer.inFlightSize}, expirer); err == nil {
 			expirer.inFlightSizes.Push(len(expirer.encoded))
 			expirer.inFlightSize += len(expirer.encoded)
 			expiryCount++

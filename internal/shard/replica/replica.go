@@ -203,7 +203,6 @@ func New(options Options) *Replica {
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
 	r.state, r.onWritten = r.newState(), r.completeWrite
-	r.writes.admission.baseWindowSize = minWindowSize
 	config := r.newCoreConfig()
 	config.Lock, config.EarlierLocks, config.Grant, config.OnEvent = options.Store.GetLockID(), options.Store.ListEarlierLocks(), r.newGrant(), r.reportEvent
 	r.core = raft.New(config, options.Store.GetHardState(), options.Clock.Now())
@@ -293,7 +292,7 @@ func (r *Replica) Process() time.Duration {
 	}
 	r.proposeFeedStart(now)
 	r.proposeTimestamp(now)
-	deadline := min(r.endReleaseThrottle(now.Raw), r.expireDueHolds(now), r.removeExpiredKeys(now), r.purgeSlots(now), r.proposeBatch(now), r.proposeTick(now))
+	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.advanceMoves(now.Raw), r.proposeBatch(now), r.proposeTick(now))
 	deadline = min(deadline, r.writes.pacer.AdvanceTime(now.Raw))
 	r.policy.ApplyRules(now)
 	r.updatePermit()

@@ -3,23 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
-)
-
-const (
-	// purgeStepSize is the argument of kv.State.ExtendPurgeStep.
-	purgeStepSize = 8 << 10
-	// While commits are slow, a further step is proposed after each purgeOverlapDelay, up to maxPurgeStepCount in flight.
-	purgeOverlapDelay, maxPurgeStepCount = 20 * time.Millisecond, 8
-	// purgeRetryDelay follows the refusal of a step.
-	purgeRetryDelay = 50 * time.Millisecond
-	// throttleLatencyFactor gives, from the target latency, the time in which a mover can commit a few steps and another release.
-	throttleLatencyFactor = 2
+	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
 )
 
 // ErrImportTooLarge is the refusal of a step of an import for lack of memory. It was not executed.
@@ -32,15 +20,13 @@ type slotProposer struct {
 	releaseIndex raft.Index
 	// changeCount is Route.SlotChangeCount.
 	changeCount uint64
-	// The window is closed for a release of throttledID until throttleEndTime at most, and not again before nextThrottleTime.
-	throttledID                       kv.MoveID
-	throttleEndTime, nextThrottleTime clock.Instant
+	writeLimit  writeLimit
 
-	purgeStep kv.MoveStep
-	purgeTime clock.Instant
-	// purgeStepCount steps are in flight, of which the last was proposed at purgeProposalTime.
-	purgeStepCount    int
-	purgeProposalTime clock.Instant
+	run                  moveRun
+	runPacer, purgePacer stepPacer
+	// purgeStep, unless nil, awaits its admission. isPurgeEnding is true while a kv.StepEndPurge is in flight.
+	purgeStep     *kv.MoveStep
+	isPurgeEnding bool
 }
 
 // writeFunction adapts a function to WriteWaiter.
@@ -88,46 +74,15 @@ func (r *Replica) ProposeMoveStep(step kv.MoveStep, maxDataSize int64, done func
 		if isHandover {
 			r.slots.changeCount++
 		}
-		if err == nil && result.Kind != kv.ResultOK && step.Kind == kv.StepRelease {
-			r.beginReleaseThrottle(&step)
-		}
 		done(err == nil && result.Kind == kv.ResultOK, err)
 	})
+	if step.Kind == kv.StepFinish {
+		r.slots.purgePacer.rate = step.Rate
+	}
 	if !isHandover {
-		return r.ProposeCommand(step.AppendCommand(nil), waiter)
+		return r.ProposeWrite(&writepolicy.Write{Command: step.AppendCommand(nil), Slot: -1}, waiter)
 	}
 	return r.proposeHandover(step.AppendCommand(nil), waiter)
-}
-
-// beginReleaseThrottle closes the window if the refused release follows more writes than it can store. A bulk load would
-// otherwise defeat every release. Small senders keep their reserve, and the window is open for at least half of the time.
-func (r *Replica) beginReleaseThrottle(release *kv.MoveStep) {
-	p := &r.slots
-	if release.ID == p.throttledID && r.now < p.nextThrottleTime {
-		return
-	}
-	remainder, err := r.state.ReadMoveEffects(release.ID, release.Position, kv.MaxRemainderSize)
-	if err != nil || remainder.FitsRemainder() {
-		return
-	}
-	duration := min(throttleLatencyFactor*r.getTargetLatency(), r.getMaxLatency())
-	p.throttledID, p.throttleEndTime, p.nextThrottleTime = release.ID, r.now.Add(duration), r.now.Add(2*duration)
-	r.writes.admission.baseWindowSize = 0
-}
-
-// endReleaseThrottle opens the window once the export has ended or throttleEndTime has passed, and otherwise returns that time.
-func (r *Replica) endReleaseThrottle(now clock.Instant) clock.Instant {
-	p, admission := &r.slots, &r.writes.admission
-	if admission.baseWindowSize > 0 {
-		return clock.Never
-	}
-	// A backward step of the clock must not prolong the throttling.
-	p.throttleEndTime = min(p.throttleEndTime, now.Add(r.getMaxLatency()))
-	if status := r.state.GetSlotStatus(); now < p.throttleEndTime && status.GetPhase(p.throttledID) == kv.PhaseExporting {
-		return p.throttleEndTime
-	}
-	admission.baseWindowSize = minWindowSize
-	return clock.Never
 }
 
 // proposeHandover bypasses admission and batching, because requests wait for its commit.
@@ -164,29 +119,4 @@ func (r *Replica) checkImportMemory(step *kv.MoveStep, maxDataSize int64) error 
 			r.options.ID, reservedSize, guard.limit.AvailableSize, guard.limit.Name, guard.requiredSize)
 	}
 	return r.CheckMachineMemory()
-}
-
-// purgeSlots makes one step of the removal of the records that this shard no longer needs, and returns when the next is due.
-func (r *Replica) purgeSlots(now clock.Reading) clock.Instant {
-	p := &r.slots
-	if !r.state.HasSlotTable() || p.purgeStepCount == maxPurgeStepCount || !r.core.IsAcceptingWrites() || !r.state.NeedsPurge() {
-		return clock.Never
-	}
-	// A backward step of the clock must not postpone the purge.
-	if p.purgeTime = min(p.purgeTime, now.Raw.Add(purgeRetryDelay)); now.Raw < p.purgeTime {
-		return p.purgeTime
-	}
-	if overlapTime := min(p.purgeProposalTime, now.Raw).Add(purgeOverlapDelay); p.purgeStepCount > 0 && now.Raw < overlapTime {
-		return overlapTime
-	}
-	p.purgeTime = now.Raw.Add(backgroundStepInterval)
-	if r.state.ExtendPurgeStep(&p.purgeStep, purgeStepSize) && r.isStateIntact() {
-		err := r.ProposeCommand(p.purgeStep.AppendCommand(nil), writeFunction(func(*kv.Result, error) { p.purgeStepCount-- }))
-		if p.purgeStep = (kv.MoveStep{}); err == nil {
-			p.purgeStepCount, p.purgeProposalTime = p.purgeStepCount+1, now.Raw
-		} else {
-			p.purgeTime = now.Raw.Add(purgeRetryDelay)
-		}
-	}
-	return p.purgeTime
 }

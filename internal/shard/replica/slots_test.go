@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -44,83 +45,78 @@ func TestImportNeedsAndReservesMemory(t *testing.T) {
 	require.Zero(t, n.state.GetDataSize())
 }
 
-// startExportingLeader returns a source whose feed has more effects from position 0 on than a release can store.
+// The key "b" is in a moving slot, and "a" is not.
 func startExportingLeader(t *testing.T) *testNode {
 	n := startFeedLeader(t)
-	n.options.FeedCapacity = 8 * kv.MaxRemainderSize
 	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepAdopt, ID: 1, Slots: slot.NewFullSet()}))
 	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepBegin, ID: 2, Slots: slot.Set{{Last: slot.Count / 2}}}))
-	command := kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("b")}, Values: [][]byte{make([]byte, kv.MaxRemainderSize+1)}}
-	require.NoError(t, n.ProposeCommand(kv.AppendCommand(nil, &command), n))
-	n.runFor(time.Second)
 	return n
 }
 
-func (n *testNode) proposeRefusedRelease(id kv.MoveID) {
-	isDone := false
-	require.NoError(n.t, n.ProposeMoveStep(kv.MoveStep{Kind: kv.StepRelease, ID: id}, testMaxDataSize, func(isApplied bool, err error) {
-		require.NoError(n.t, err)
-		require.False(n.t, isApplied)
-		isDone = true
-	}))
-	n.runUntil(time.Second, func() bool { return isDone })
+func (n *testNode) proposeSet(key string, valueSize int, class writepolicy.Class) error {
+	write := writepolicy.NewWrite(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte(key)}, Values: [][]byte{make([]byte, valueSize)}})
+	write.Class = class
+	return n.ProposeWrite(&write, n)
 }
 
-func (n *testNode) proposeWriteAfter(precedingSize int) error {
-	command := kv.AppendCommand(nil, &kv.Command{Op: kv.OpDel, Keys: [][]byte{[]byte("a")}})
-	return n.ProposeWrite(&writepolicy.Write{Command: command, PrecedingSize: precedingSize}, n)
-}
-
-func TestRefusedReleaseThrottlesBulkSendersForALimitedTime(t *testing.T) {
+func TestWriteLimitDelaysOnlyItsClassInTheMovingSlots(t *testing.T) {
 	n := startExportingLeader(t)
-	n.proposeRefusedRelease(3)
-	require.NoError(t, n.proposeWriteAfter(smallSenderSize), "the release belongs to no export")
+	require.NoError(t, n.LimitMovingWrites(3, MinWriteLimit))
+	require.Zero(t, n.slots.writeLimit, "the limit belongs to no export")
 
-	n.proposeRefusedRelease(2)
-	require.ErrorIs(t, n.proposeWriteAfter(smallSenderSize), ErrThrottled)
-	require.NoError(t, n.proposeWriteAfter(0), "a small sender")
-	duration := n.runUntil(time.Minute, func() bool { return n.proposeWriteAfter(smallSenderSize) == nil })
-	require.Equal(t, throttleLatencyFactor*n.getTargetLatency(), duration)
-
-	n.proposeRefusedRelease(2)
-	require.NoError(t, n.proposeWriteAfter(smallSenderSize), "directly after a throttling")
-	n.runFor(duration)
-	n.proposeRefusedRelease(2)
-	require.ErrorIs(t, n.proposeWriteAfter(smallSenderSize), ErrThrottled)
+	require.NoError(t, n.LimitMovingWrites(2, MinWriteLimit))
+	require.NoError(t, n.proposeSet("b", MinWriteLimit, writepolicy.Ordinary))
+	require.ErrorIs(t, n.proposeSet("b", 1, writepolicy.Ordinary), ErrPaced)
+	require.NoError(t, n.proposeSet("b", 1, writepolicy.Payment))
+	for range 3 {
+		require.NoError(t, n.proposeSet("a", MinWriteLimit, writepolicy.Ordinary))
+	}
+	delay := n.runUntil(time.Minute, func() bool { return n.proposeSet("b", 1, writepolicy.Ordinary) == nil })
+	require.InDelta(t, time.Second, delay, float64(2*writeLimitBurst))
 }
 
-func TestThrottlingEndsWithTheExport(t *testing.T) {
-	for _, kind := range []kv.StepKind{kv.StepRelease, kv.StepCancel} {
-		n := startExportingLeader(t)
-		n.proposeRefusedRelease(2)
-		require.ErrorIs(t, n.proposeWriteAfter(smallSenderSize), ErrThrottled)
-		end, err := n.state.ReadMoveEffects(2, kv.EffectPosition{}, kv.MaxValueSize)
-		require.NoError(t, err)
-		require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kind, ID: 2, Position: end.NextPosition}))
-		require.Less(t, n.time, n.slots.throttleEndTime)
-		require.NoError(t, n.proposeWriteAfter(smallSenderSize))
+func TestWriteLimitEndsWithTheExportOrWithoutRenewal(t *testing.T) {
+	n := startExportingLeader(t)
+	startLimit := func() {
+		require.NoError(t, n.LimitMovingWrites(2, MinWriteLimit))
+		require.NoError(t, n.proposeSet("b", 4*MinWriteLimit, writepolicy.Ordinary))
 	}
+	startLimit()
+	n.runFor(WriteLimitDuration + time.Second)
+	for range 2 {
+		require.NoError(t, n.proposeSet("b", MinWriteLimit, writepolicy.Ordinary))
+	}
+	n.runFor(time.Second)
+	startLimit()
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepCancel, ID: 2}))
+	require.NoError(t, n.proposeSet("b", 1, writepolicy.Ordinary))
 }
 
-// journal/bugs/move-starves-under-bulk-load.md describes the bug. Remove this test with its row in docs/known-issues.md.
-func TestKnownIssueThrottlingForAMoveDelaysWritesOfOtherSlots(t *testing.T) {
-	// Each bulk sender has no write in flight, so its next one uses the reserve.
-	bulkWrite := kv.AppendCommand(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("b")}, Values: [][]byte{make([]byte, smallSenderSize/2)}})
-	measureWriteDelay := func(isReleaseRefused bool) time.Duration {
-		n := startExportingLeader(t)
-		if isReleaseRefused {
-			n.proposeRefusedRelease(2)
-		}
-		for range 4 * reserveSize / len(bulkWrite) {
-			if err := n.ProposeCommand(bulkWrite, n); err != nil {
-				require.ErrorIs(t, err, ErrThrottled)
-			}
-			n.runUntil(time.Second, func() bool { return n.writes.waiters.GetLength() == 0 })
-		}
-		return n.runUntil(time.Minute, func() bool { return n.proposeWriteAfter(0) == nil })
+func TestRunIsProposedAtItsRateAlthoughItExceedsTheWindow(t *testing.T) {
+	const stepCount, rate = 200, 8 << 20
+	n := startFeedLeader(t)
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepAdopt, ID: 1}))
+	require.NoError(t, n.applyMoveStep(kv.MoveStep{Kind: kv.StepOpen, ID: 2, Slots: slot.Set{{}}}))
+	// Each chunk holds empty groups of requests.
+	data := bytes.Repeat([]byte{byte(kv.RecordRequest), 1, 0, 0}, fullBatchSize/4)
+	var steps []kv.MoveStep
+	for number := range uint64(stepCount) {
+		steps = append(steps, kv.MoveStep{Kind: kv.StepChunk, ID: 2, Number: number, Data: data, Rate: rate})
 	}
-	require.Zero(t, measureWriteDelay(false))
-	require.Positive(t, measureWriteDelay(true), "the correct delay is 0")
+	var results []error
+	for range 2 {
+		n.ProposeMoveRun(steps, testMaxDataSize, func(isApplied bool, err error) {
+			require.Equal(t, err == nil, isApplied)
+			results = append(results, err)
+		})
+	}
+	startTime := n.time
+	for ; len(results) < 2; n.time = n.time.Add(backgroundStepInterval) {
+		require.LessOrEqual(t, n.slots.runPacer.inFlightSize, minStepWindowSize+len(data))
+		n.runIteration()
+	}
+	require.Equal(t, []error{ErrUncertain, nil}, results, "the second run replaces the first")
+	require.InEpsilon(t, float64(stepCount*len(data))/rate, n.time.Sub(startTime).Seconds(), 0.1)
 }
 
 func TestPurgeOverlapsItsStepsWhileCommitsAreSlow(t *testing.T) {

@@ -110,9 +110,15 @@ func (r *Replica) admitCommand(write *writepolicy.Write, waiter WriteWaiter) err
 	}
 	r.openBatch()
 	copyWeight := kv.ComputeCopyCost(r.EstimateCopySize(command))
-	now := max(r.now, queue.openTime)
+	now, limitTime := max(r.now, queue.openTime), r.findWriteLimit(write)
+	if limitTime != nil && now < *limitTime {
+		return ErrPaced
+	}
 	if err := r.admitWrite(now, len(command)+copyWeight, write.PrecedingSize); err != nil {
 		return err
+	}
+	if limitTime != nil {
+		r.slots.writeLimit.chargeWrite(limitTime, now, len(command)+copyWeight)
 	}
 	if write.Class == writepolicy.Bulk {
 		queue.pacer.AlignPauses(now, time.Duration(r.readWallTime())*time.Millisecond)
