@@ -118,6 +118,7 @@ func (b slotBackend) FoundShard(ctx context.Context, request adminapi.FoundingRe
 		return fmt.Errorf("revision %v of the configuration does not start this node in epoch %d", document.Revision, request.Epoch)
 	}
 	if request.IsSeed {
+		b.node.loop.Post(func() { b.node.replica.MarkFounding(request.Epoch) })
 		return b.StartEpoch(ctx, adminapi.EpochStart{Epoch: request.Epoch, Members: shard.Layout.GetMembership(), Fenced: shard.Layout.ListVoters()})
 	}
 	fence := replica.FenceRequest{Epoch: request.Epoch, RequiresNoData: true, History: document.GetFoundingHistory(shard)}

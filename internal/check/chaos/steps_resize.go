@@ -73,7 +73,7 @@ func (r *resizer) beginResize(parallelism int, retirementDelay time.Duration) {
 	if r.err != nil {
 		return
 	}
-	goal := reshard.Resize{ShardCount: r.cluster.ShardCount * (2 - r.resizeCount%2), RetirementDelay: retirementDelay}
+	goal := reshard.Resize{Balance: reshard.Balance{IgnoresUsage: true, KeepsLeaders: true}, ShardCount: r.cluster.ShardCount * (2 - r.resizeCount%2), RetirementDelay: retirementDelay}
 	options := reshard.Options{Command: fmt.Sprintf("shard resize %d --retire-after=%v", goal.ShardCount, retirementDelay), Parallelism: parallelism, OnProgress: r.logProgress}
 	options.BasePort = r.local.newNodePorts.BasePort
 	record, result := history.Fault{Description: options.Command, Shards: r.listShards()}, make(chan error, 1)

@@ -41,6 +41,9 @@ type Balance struct {
 	// KeepsLeaders changes no preferred leader. It is off because busy leaders may then share a machine. Turn it
 	// on if they were placed on purpose (journal/slot-placement.md).
 	KeepsLeaders bool
+	// IgnoresUsage spreads the slots by their number. It is off because slots differ in size and load.
+	// Turn it on in tests that must know which slots move (journal/slot-placement.md).
+	IgnoresUsage bool
 }
 
 // Resize holds the goal of ResizeCluster.
@@ -75,8 +78,12 @@ func (b Balance) balanceCluster(ctx context.Context, store *adminclient.Document
 		if err := setShardCount(d); err != nil {
 			return err
 		}
+		usages := d.usages
+		if b.IgnoresUsage {
+			usages = new(adminclient.SlotUsages)
+		}
 		isolated := slices.DeleteFunc(slot.ListShards(len(d.document.Shards)), func(shard int) bool { return !IsIsolated(d.document, shard) })
-		d.plan.Moves, err = planMoves(ListOwnedSlots(d.document), d.usages, balanceGoal{d.plan.ShardCount, b.KeptShards, isolated, needsImprovement})
+		d.plan.Moves, err = planMoves(ListOwnedSlots(d.document), usages, balanceGoal{d.plan.ShardCount, b.KeptShards, isolated, needsImprovement})
 		return err
 	})
 	if err != nil || b.KeepsLeaders || d.usages == nil {

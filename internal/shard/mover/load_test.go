@@ -89,7 +89,8 @@ func runLoadedMove(t *testing.T, load bulkLoad) *loadedMove {
 	})
 	require.NoError(t, err)
 	defer m.Close()
-	for outcome, delay := OutcomePending, time.Duration(0); outcome != OutcomeMoved; move.advanceTime(delay) {
+	var delay time.Duration
+	for outcome := OutcomePending; outcome != OutcomeMoved; move.advanceTime(delay) {
 		require.Less(t, move.now, 3*time.Minute)
 		outcome, delay, _ = m.AdvanceMove(clock.Instant(move.now))
 		require.NotEqual(t, OutcomeCancelled, outcome, m.GetCause())

@@ -126,3 +126,13 @@ func (c *Core) StartEpoch(now clock.Reading, snapshot SnapshotMetadata) error {
 	c.emitEvent(EventEpochStarted, None)
 	return nil
 }
+
+// EndSeedPromise ends the promise of StartEpoch, and reports whether this node has seeded epoch. That is safe only if every
+// member has been fenced, and none has had data: no lease of an earlier epoch is then in use.
+func (c *Core) EndSeedPromise(now clock.Instant, epoch Epoch) (hasSeeded bool) {
+	if c.IsLogObsolete() || c.promise.leader != c.config.ID || c.promise.term != epoch.getFirstTerm() {
+		return false
+	}
+	c.promise.until = min(c.promise.until, now)
+	return true
+}

@@ -45,6 +45,18 @@ func TestSeedWaitsForTheLongestPromise(t *testing.T) {
 	}
 }
 
+func TestOnlyTheSeedOfTheFoundedEpochCampaignsAtOnce(t *testing.T) {
+	timeout := raft.NewDefaultTiming().ElectionTimeout
+	for foundingEpoch := range raft.Epoch(3) {
+		seed := startTestNodes(t, 2)[1]
+		seed.runUntil(time.Second, seed.IsLoaded)
+		require.NoError(t, seed.requestFence(Leadership{}))
+		seed.MarkFounding(foundingEpoch)
+		require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, 0, nil))
+		require.Equal(t, foundingEpoch == 1, seed.runUntil(2*timeout, seed.IsLeader) < timeout/10, "founding epoch %d", foundingEpoch)
+	}
+}
+
 func TestInventoryHasTheHashesOfReplayedEntries(t *testing.T) {
 	n := startTestNodes(t, 1)[0]
 	for range 4 {

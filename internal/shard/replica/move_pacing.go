@@ -61,6 +61,9 @@ func (m *moveRun) failRun(err error) {
 
 // advanceMoves returns when it must run again.
 func (r *Replica) advanceMoves(now clock.Instant) clock.Instant {
+	if p := &r.slots; p.foundingEpoch != 0 && r.core.EndSeedPromise(now, p.foundingEpoch) {
+		p.foundingEpoch = 0
+	}
 	return min(r.advanceWriteLimit(now), r.advanceRun(now), r.advancePurge(now))
 }
 

@@ -21,6 +21,8 @@ type slotProposer struct {
 	// changeCount is Route.SlotChangeCount.
 	changeCount uint64
 	writeLimit  writeLimit
+	// foundingEpoch is the argument of MarkFounding until that epoch has started, and otherwise 0.
+	foundingEpoch raft.Epoch
 
 	run                  moveRun
 	runPacer, purgePacer stepPacer
@@ -120,3 +122,7 @@ func (r *Replica) checkImportMemory(step *kv.MoveStep, maxDataSize int64) error 
 	}
 	return r.CheckMachineMemory()
 }
+
+// MarkFounding precedes the StartEpoch of a new shard, all of whose members are fenced and have no data.
+// This node then campaigns without waiting for the leases of earlier epochs.
+func (r *Replica) MarkFounding(epoch raft.Epoch) { r.slots.foundingEpoch = epoch }
