@@ -24,6 +24,8 @@ const (
 	progressTimeout = 250 * time.Millisecond
 	// takeoverDelay exceeds the time in which a running mover activates and finishes a released move.
 	takeoverDelay = 200 * time.Millisecond
+	// defaultLagTimeout is the time within which the host's replica must apply the start of a move.
+	defaultLagTimeout = 2 * time.Second
 )
 
 // Node is the replica beside the movers. Its methods are safe on any goroutine.
@@ -40,10 +42,11 @@ type ClientFactory func(cluster *topology.Cluster, machineName string) slotlink.
 
 // Host is safe for concurrent use. The caller must close it.
 type Host struct {
-	self      topology.Node
-	node      Node
-	newClient ClientFactory
-	logger    *slog.Logger
+	self       topology.Node
+	node       Node
+	newClient  ClientFactory
+	logger     *slog.Logger
+	lagTimeout time.Duration
 
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -56,7 +59,7 @@ type Host struct {
 
 // New returns a Host without goroutines. With a nil newClient it runs no mover.
 func New(self topology.Node, node Node, newClient ClientFactory, logger *slog.Logger) *Host {
-	h := &Host{self: self, node: node, newClient: newClient, logger: logger, moves: map[kv.MoveID]*hostedMove{}}
+	h := &Host{self: self, node: node, newClient: newClient, logger: logger, lagTimeout: defaultLagTimeout, moves: map[kv.MoveID]*hostedMove{}}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	return h
 }
@@ -91,6 +94,9 @@ func (h *Host) RunMove(ctx context.Context, request adminapi.MoveRequest) (admin
 	}
 	select {
 	case <-move.ended:
+		if move.hostFailure != nil {
+			return adminapi.MoveProgress{}, move.hostFailure
+		}
 	case <-time.After(progressTimeout):
 	case <-ctx.Done():
 	}
@@ -137,6 +143,13 @@ func (h *Host) startMove(id kv.MoveID, findPlan func() (mover.Plan, error)) (*ho
 	h.moves[id] = move
 	h.goroutines.Go(move.runToEnd)
 	return move, nil
+}
+
+// forgetMove lets a later request start the mover again.
+func (h *Host) forgetMove(id kv.MoveID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.moves, id)
 }
 
 func (h *Host) listNodes(shard int) []topology.Node { return h.node.GetView().GetShardNodes(shard) }

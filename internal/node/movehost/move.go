@@ -35,6 +35,8 @@ type hostedMove struct {
 	requestCancellation context.CancelCauseFunc
 	progress            atomic.Pointer[adminapi.MoveProgress]
 	ended               chan struct{}
+	// hostFailure, which is set before ended is closed, means that another node must run the mover.
+	hostFailure error
 
 	// These belong to the goroutine. pause lasts from the proposal of the release to the response to the activation.
 	isTargetKnown bool
@@ -73,13 +75,20 @@ func (m *hostedMove) runToEnd() {
 	defer m.client.CloseIdleConnections() // The target of many moves would reach its limit of connections.
 	defer m.mover.Close()
 	defer m.requestCancellation(nil)
-	for startTime := time.Now(); m.host.ctx.Err() == nil; {
+	for startTime, currentTime := time.Now(), time.Now(); m.host.ctx.Err() == nil; {
 		m.mover.Cancel(context.Cause(m.cancellation))
 		// The reconciler starts a mover only after it has lost the previous one, so waiting for that is useless.
 		if report, _ := m.target.GetLastReport(); report.GetPhase(m.plan.ID).IsImport() && report.Move.ExportID != m.exportID {
 			m.mover.Cancel(errors.New("the node that began the copy has failed"))
 		}
 		outcome, delay, err := m.mover.AdvanceMove(clock.Instant(time.Since(startTime)))
+		if !errors.Is(err, errLagging) {
+			currentTime = time.Now()
+		} else if time.Since(currentTime) >= m.host.lagTimeout {
+			m.hostFailure = err
+			m.host.forgetMove(m.plan.ID)
+			return
+		}
 		if m.plan.TargetShard >= m.host.node.GetView().ShardCount && m.isTargetKnown {
 			outcome = mover.OutcomeInterrupted // The target has been retired while this node was cut off.
 		}

@@ -11,6 +11,8 @@ import (
 // maxScanDuration ends a batch of a move with few records in a large shard.
 const maxScanDuration = 100 * time.Millisecond
 
+var errLagging = errors.New("this node has not applied the start of the move")
+
 // localSource is the source of a move: its leader takes the steps, and the host's own replica supplies the records.
 type localSource struct{ meteredShard }
 
@@ -29,6 +31,9 @@ func (s localSource) OpenExport(id kv.MoveID, stepSize int) (mover.Export, kv.Mo
 		export.source, export.openStep, err = state.BeginSlotExport(id, stepSize)
 		return err
 	})
+	if errors.Is(err, kv.ErrNotExporting) {
+		err = errLagging
+	}
 	if err != nil {
 		return nil, kv.MoveStep{}, err
 	}

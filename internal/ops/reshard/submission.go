@@ -207,7 +207,7 @@ func (d *draft) addPlan(ctx context.Context, client *adminclient.Client, options
 	if plan.StepCount = countSteps(document, plan); plan.StepCount == 0 {
 		return 0, nil
 	}
-	if err := cmp.Or(observed.checkFeatureVersions(plan.Moves), observed.checkMemory(document, plan.Moves)); err != nil {
+	if err := cmp.Or(observed.checkReleases(plan.Moves), observed.checkMemory(document, plan.Moves)); err != nil {
 		return 0, err
 	}
 	document.LastMoveID = max(document.LastMoveID, configuration.AdoptionID)

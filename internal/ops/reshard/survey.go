@@ -28,15 +28,15 @@ type survey struct {
 	dataSizes   []int64
 	memoryLimit int64
 	usages      *adminclient.SlotUsages
-	// featureVersions has no entry for a shard that is starting.
-	featureVersions map[int]raft.FeatureVersion
+	// outdatedMachine, unless empty, has a node that cannot take part in a move.
+	outdatedMachine string
 	// spareSizes holds the memory that each machine can still use, if it reports that.
 	spareSizes map[string]int64
 }
 
 // surveyShards returns an error unless every shard can take part in a move, and has the slots that document records.
 func surveyShards(ctx context.Context, client *adminclient.Client, document *configuration.Document) (survey, error) {
-	s, status := survey{memoryLimit: math.MaxInt64, featureVersions: map[int]raft.FeatureVersion{}, spareSizes: map[string]int64{}}, client.GetClusterStatus(ctx)
+	s, status := survey{memoryLimit: math.MaxInt64, spareSizes: map[string]int64{}}, client.GetClusterStatus(ctx)
 	if err := status.CheckServing(); err != nil {
 		return s, err
 	}
@@ -70,26 +70,28 @@ func surveyShards(ctx context.Context, client *adminclient.Client, document *con
 
 func (s *survey) addShard(shard adminclient.ShardStatus) {
 	for _, member := range shard.Members {
-		if member.Status == nil || member.Status.IsLoading() {
-			continue
+		if member.Status != nil && !member.Status.IsLoading() {
+			s.addMember(member)
 		}
-		if memory := member.Status.Replica.MachineMemory; memory.LimitName != "" {
-			s.spareSizes[member.Machine] = memory.AvailableBytes - memory.RequiredBytes
-		}
-		s.memoryLimit = min(s.memoryLimit, int64(member.Status.Counters["memory_limit_bytes"]))
 	}
-	leader := shard.FindLeaderMember().Status.Replica
-	s.featureVersions[shard.Shard] = leader.FeatureVersion
-	s.dataSizes = append(s.dataSizes, leader.MemoryBytes)
+	s.dataSizes = append(s.dataSizes, shard.FindLeaderMember().Status.Replica.MemoryBytes)
 }
 
-// checkFeatureVersions returns an error for a move whose target would refuse the source's records until the upgrade is complete.
-func (s *survey) checkFeatureVersions(moves []configuration.Move) error {
-	for _, move := range moves {
-		if version, isKnown := s.featureVersions[move.TargetShard]; isKnown && version < s.featureVersions[move.SourceShard] {
-			return fmt.Errorf("shard %d has feature version %d, and cannot store the records of shard %d, which has %d; upgrade all machines first",
-				move.TargetShard, version, move.SourceShard, s.featureVersions[move.SourceShard])
-		}
+func (s *survey) addMember(member adminclient.MemberStatus) {
+	if memory := member.Status.Replica.MachineMemory; memory.LimitName != "" {
+		s.spareSizes[member.Machine] = memory.AvailableBytes - memory.RequiredBytes
+	}
+	if member.Status.Replica.SupportedFeatureVersion < raft.FeatureVersionMoveTail {
+		s.outdatedMachine = member.Machine
+	}
+	s.memoryLimit = min(s.memoryLimit, int64(member.Status.Counters["memory_limit_bytes"]))
+}
+
+// checkReleases returns an error during an upgrade, because any machine may get a node of a new shard. A move itself waits
+// for the feature version of its shards.
+func (s *survey) checkReleases(moves []configuration.Move) error {
+	if len(moves) > 0 && s.outdatedMachine != "" {
+		return fmt.Errorf("machine %s runs a release without feature version %d, which moves need; upgrade all machines first", s.outdatedMachine, raft.FeatureVersionMoveTail)
 	}
 	return nil
 }

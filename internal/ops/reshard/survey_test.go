@@ -5,16 +5,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-func TestMoveToLowerFeatureVersionIsRefused(t *testing.T) {
-	newMove := func(source, target int) (move configuration.Move) {
-		move.SourceShard, move.TargetShard = source, target
-		return move
+func TestMovesAreRefusedWhileAMachineRunsThePreviousRelease(t *testing.T) {
+	s, moves := survey{}, make([]configuration.Move, 1)
+	addMember := func(machine string, version raft.FeatureVersion) {
+		member := adminclient.MemberStatus{Status: &adminapi.NodeStatus{}}
+		member.Machine, member.Status.Replica.SupportedFeatureVersion = machine, version
+		s.addMember(member)
 	}
-	s := survey{featureVersions: map[int]raft.FeatureVersion{0: raft.FeatureVersionMoves, 1: raft.FeatureVersionCorrections, 2: raft.FeatureVersionCorrections}}
-	require.NoError(t, s.checkFeatureVersions([]configuration.Move{newMove(0, 1), newMove(1, 2), newMove(2, 3)}))
-	require.ErrorContains(t, s.checkFeatureVersions([]configuration.Move{newMove(1, 0)}), "shard 0 has feature version 4")
+	addMember("m1", raft.FeatureVersionMoveTail)
+	require.NoError(t, s.checkReleases(moves))
+	addMember("m2", raft.FeatureVersionCorrections)
+	require.ErrorContains(t, s.checkReleases(moves), "machine m2 runs a release without feature version 6")
+	require.NoError(t, s.checkReleases(nil), "a plan may still retire shards")
 }
