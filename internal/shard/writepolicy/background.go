@@ -19,6 +19,10 @@ const (
 	alignInterval = time.Minute
 	// The weight of a sample falls by a factor of e in backgroundMemory.
 	backgroundMemory = 8 * time.Second
+	// An entry that is late by more than maxBackgroundExcess shows a saturated resource, whatever has saturated it.
+	maxBackgroundExcess = 50 * time.Millisecond
+	// A load is light near the least rate, unless a quantum exceeds maxLightSize. The disk works on larger ones for seconds.
+	maxLightSize = 48 << 10
 )
 
 // pauseSchedule places the pauses on the monotonic clock.
@@ -47,18 +51,18 @@ func (s *pauseSchedule) getPauseRemainder(instant clock.Instant) time.Duration {
 type backgroundMeter struct {
 	lateWeight, totalWeight float64
 	sampleTime              clock.Instant
-	// maxLateFraction is the last estimate at a low rate. Some effects of a high rate, such as snapshots, outlast a
-	// pause, and must not justify a still higher one.
+	// maxLateFraction is the last estimate beside a light load or none. Some effects of a heavier one, such as
+	// snapshots, outlast a pause, and must not justify a still higher rate.
 	maxLateFraction float64
 }
 
-func (m *backgroundMeter) addSample(now clock.Instant, isLate, isRateLow bool) {
+func (m *backgroundMeter) addSample(now clock.Instant, isLate, isLoadLight bool) {
 	decay := math.Exp(-max(now.Sub(m.sampleTime), 0).Seconds() / backgroundMemory.Seconds())
 	m.lateWeight, m.totalWeight, m.sampleTime = m.lateWeight*decay, m.totalWeight*decay+1, now
 	if isLate {
 		m.lateWeight++
 	}
-	if isRateLow {
+	if isLoadLight {
 		m.maxLateFraction = m.lateWeight / m.totalWeight
 	}
 }

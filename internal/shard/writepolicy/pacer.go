@@ -19,7 +19,7 @@ const (
 	// A payment is late after baseLatencyFactor times the base latency plus a margin. That is the mean interval between
 	// payments, within these bounds, because a delay of the same length holds up more of them at a higher rate.
 	baseLatencyFactor    = 2
-	minMargin, maxMargin = 3 * time.Millisecond, 8 * time.Millisecond
+	minMargin, maxMargin = 3 * time.Millisecond, 25 * time.Millisecond
 	// The base latency is the minimum, and rises by at most the elapsed time / baseRiseDivisor.
 	baseRiseDivisor = 4096
 	// A late entry of payments multiplies the rate by lateFactor. Timely ones raise it, so that it is constant when the late
@@ -152,10 +152,10 @@ func (p *Pacer) RecordLatency(now clock.Instant, latency time.Duration) {
 	p.isStalled = excess > stallDuration
 	backgroundFraction := p.background.getLateFraction()
 	switch {
-	case !p.isStalled && p.isUndisturbed(now.Add(-latency)):
-		p.background.addSample(now, excess > 0, p.rate <= initialRate || p.isIdle(now))
+	case excess <= maxBackgroundExcess && p.isUndisturbed(now.Add(-latency)):
+		p.background.addSample(now, excess > 0, p.isIdle(now) || p.rate*lateFactor < minRate && p.admittedSize <= maxLightSize)
 	case p.rate == 0:
-	case p.isStalled:
+	case excess > maxBackgroundExcess:
 		p.multiplyRate(lateFactor)
 		p.isStarting = false
 	case excess > 0:

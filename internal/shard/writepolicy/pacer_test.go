@@ -40,7 +40,7 @@ func (m *queueModel) runLoad(duration, paymentInterval time.Duration, writeSize 
 		if paymentInterval > 0 && elapsed%paymentInterval == 0 {
 			latency := time.Millisecond + m.freeTime.Sub(m.now)
 			m.recordPayment(latency)
-			if paymentCount++; latency > 10*time.Millisecond {
+			if paymentCount++; latency > 7500*time.Microsecond+min(paymentInterval, maxMargin) {
 				lateCount++
 			}
 		}
@@ -62,15 +62,24 @@ func TestPaymentsThatAreLateAnywayDoNotStarveBulkWrites(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			model := queueModel{capacity: 32 << 20, getNoise: func() time.Duration {
 				if random.Float64() < noiseFraction {
-					return 20 * time.Millisecond
+					return 40 * time.Millisecond
 				}
 				return 0
 			}}
 			bulkRate, lateFraction := model.runLoad(2*time.Minute, paymentInterval, 16<<10)
-			require.Greater(t, bulkRate, model.capacity/3, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
+			require.Greater(t, bulkRate, model.capacity/4, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
 			require.Less(t, lateFraction, maxAllowedFraction+noiseFraction, "noiseFraction %v, paymentInterval %v", noiseFraction, paymentInterval)
 		}
 	}
+}
+
+func TestLatenessThatOutlastsAPauseDoesNotReleaseLargeWrites(t *testing.T) {
+	model := queueModel{capacity: 32 << 20}
+	model.runLoad(5*time.Second, peakInterval, 0)
+	random := rand.New(rand.NewPCG(1, 2))
+	model.getNoise = func() time.Duration { return time.Duration(random.Int64N(int64(10 * time.Millisecond))) }
+	bulkRate, _ := model.runLoad(time.Minute, peakInterval, 512<<10)
+	require.Less(t, bulkRate, 1.5*(512<<10)/maxDelay.Seconds())
 }
 
 func TestShardsPauseAtTheSameWallTime(t *testing.T) {
