@@ -30,6 +30,7 @@ func (m *conditionMeter) recordDiskLatency(latency time.Duration) {
 // observeIteration runs after the writes of each iteration of the event loop.
 func (n *node) observeIteration(endTime, lag time.Duration) {
 	n.server.RecordLatencies(lag)
+	n.suspendGrantsUnderLag(endTime, lag)
 	m := &n.meter.conditions
 	weight := min(float64(endTime-m.lastIterationTime)/float64(lagPeriod), maxLagWeight)
 	m.meanLoopLag += time.Duration(weight * float64(lag-m.meanLoopLag))

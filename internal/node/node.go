@@ -108,6 +108,7 @@ type node struct {
 	server   *server.NodeServer
 
 	restorer restorer
+	lagState lagState
 	// memoryRequests wakes monitorMemory.
 	memoryRequests chan struct{}
 
@@ -357,7 +358,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	// Most iterations of a leader answer only lease reads, which change nothing that process acts on.
 	n.loop.SkipProcessWhile(func() bool { return (n.faults == nil || !n.faults.IsLagging()) && n.server.FinishIdleIteration() })
 	n.loop.ObserveIterations(n.observeIteration)
-	err := n.loop.Run(process)
+	err := n.loop.Run(func() time.Duration { return n.finishSlowIteration(process()) })
 	n.identity.recordLogEnd()
 	if err = cmp.Or(n.fatalErr, err); err != nil {
 		return err
@@ -376,7 +377,7 @@ func (n *node) processIteration() time.Duration {
 		n.logClient.UpdateLogUsers()
 		n.replica.SetMachineBusy(n.sharedLog != nil && n.sharedLog.IsMachineBusy())
 	}
-	sleep := min(n.replica.Process(), n.members.processChanges(), n.slotTracker.processChanges(), n.server.Process(), n.network.gossip.Process())
+	sleep := min(n.processReplica(), n.members.processChanges(), n.slotTracker.processChanges(), n.server.Process(), n.network.gossip.Process())
 	n.updateRestorer()
 	n.loop.MutePassiveConns(n.replica.GetBatchDelay())
 	return sleep

@@ -39,7 +39,6 @@ var knownIssues = []knownIssue{
 	{script: "redis_py_watch_stays_on_dead_leader", variant: "default"},
 	{script: "redis_semaphore_ends_in_failover", variant: "default", isRace: true},
 	{script: "slot_move_fails_stock_writes", variant: "default", isRace: true},
-	{script: "lag_delays_debits_under_load", variant: "default", isRace: true},
 	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
 	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},

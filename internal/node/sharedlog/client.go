@@ -19,8 +19,8 @@ import (
 
 // Client is the storage.Service of a node. It belongs to the event loop.
 type Client struct {
-	// IsStopping keeps the node on its own log.
-	IsStopping bool
+	// IsStopping and IsLagging keep the node on its own log.
+	IsStopping, IsLagging bool
 	// UsesOwnLog makes the client only release logs. Set it before StartClient.
 	UsesOwnLog bool
 	// IdentityFile is empty if the machine has none. Set it before StartClient.
@@ -84,7 +84,7 @@ func (c *Client) closeSegment() {
 func (c *Client) WakeService() { c.attached.serviceSignal.raiseSignal() }
 
 // AllowsGrants implements storage.Service.
-func (c *Client) AllowsGrants() bool { return !c.IsStopping }
+func (c *Client) AllowsGrants() bool { return !c.IsStopping && !c.IsLagging }
 
 // IsMachineBusy returns the argument of Replica.SetMachineBusy.
 func (c *Client) IsMachineBusy() bool { return c.isMachineBusy.Load() }

@@ -41,6 +41,8 @@ type Connection[P any] struct {
 	silence time.Duration
 	// nodeSilence is silence, but any connection to the same address resets it.
 	nodeSilence time.Duration
+	// lagEndTime is until when the node counts as lagging.
+	lagEndTime time.Duration
 
 	isOpen      bool
 	isActive    bool // leads to the leader and takes new requests

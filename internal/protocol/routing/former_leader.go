@@ -12,7 +12,7 @@ import (
 func (c *Connection[P]) resetNodeSilence() {
 	for _, other := range c.router.connections {
 		if other.address == c.address {
-			other.nodeSilence = 0
+			other.endNodeSilence()
 		}
 	}
 }

@@ -157,7 +157,7 @@ func (p *pipeline[P]) dispatchRequests() {
 		c := *p.available.Peek()
 		// A write on a silent connection risks an unknown outcome. A read risks nothing, and holding
 		// it back would double its latency on a slow node.
-		if c.isActive && (p != &r.writes || !c.isSilent()) {
+		if c.isActive && (p != &r.writes || !c.isSilent() || c.isNodeLagging()) {
 			window := c.updateWindow()
 			if p.sendRequests(c, window); c.inFlight.GetLength() < window {
 				return
@@ -179,6 +179,8 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 			p.failRequest(queue.Pop(), context.Canceled)
 		case p.isExpired(queue.Peek(), now): // after a pause of this process, expireRequests may not have run yet
 			p.failRequest(queue.Pop(), p.describeRetryTimeout())
+		case queue.Peek().Class == PlainWrite && c.isSilent():
+			return
 		case isPrepared:
 			c.sendNextRequest(queue)
 		default:

@@ -48,3 +48,9 @@ func (c *Core) measurePause() {
 		meter.dueTime = 0
 	}
 }
+
+// RecordStall takes the duration of the caller's last iterations, if they were slow. A round trip between two of them
+// can be short, and must not make this node pass for a faster leader than an equally slow one.
+func (c *Core) RecordStall(now clock.Instant, duration time.Duration) {
+	c.ping.pauses.recent, c.ping.pauses.endTime = min(duration, maxLatency), now
+}

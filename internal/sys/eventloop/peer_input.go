@@ -63,3 +63,9 @@ func (l *Loop) removePeerConn(conn *Conn) {
 	_ = controlEpoll(l.poller.peerFD, unix.EPOLL_CTL_DEL, conn.fd, 0) // fails only if the descriptor is not in the set
 	l.peerConns = slices.DeleteFunc(l.peerConns, func(other *Conn) bool { return other == conn })
 }
+
+// FlushPeers writes to the peers now instead of at the end of the iteration. Only the process function may call it.
+func (l *Loop) FlushPeers() { drainConns(&l.dirtyConns[PriorityPeer], (*Conn).writeOrDeferOutput) }
+
+// PollPeers handles the input of peers that has arrived during this iteration. Only the process function may call it.
+func (l *Loop) PollPeers() { l.readLatePeerInput() }
