@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/detour"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
@@ -102,9 +103,10 @@ type Client struct {
 	clock   *leaseClock
 	tracker *discovery.Tracker
 	layout  atomic.Pointer[layout]
-	// dialShard opens the connections that carry requests.
-	dialShard respconn.DialFunc
-	links     linkSet
+	// dialDirect opens the direct connections that carry requests, below TLS.
+	dialDirect respconn.DialFunc
+	paths      detour.RouterPaths[*request]
+	links      linkSet
 
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc
@@ -130,8 +132,7 @@ func dialWithClock(ctx context.Context, options Options, resolver *net.Resolver,
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, clock: clock}
-	c.dialShard = options.wrapDialer(dialShard)
+	c := &Client{options: options, clock: clock, dialDirect: newResettingDialer(dialShard)}
 	discoveryOptions := discovery.Options{
 		Addresses: options.Addresses, ClusterID: options.ClusterID, Incarnation: options.Incarnation,
 		RetryTimeout: options.RetryTimeout, DialConnection: options.DialConnection,
@@ -152,6 +153,7 @@ func dialWithClock(ctx context.Context, options Options, resolver *net.Resolver,
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.startDetours()
 	c.layout.Store(c.newLayout(table, &layout{}))
 	c.goroutines.Go(c.monitorShards)
 	c.goroutines.Go(func() { credentials.WatchSource(c.ctx, options.GetCredentials, c.retireConnections) })
@@ -194,6 +196,7 @@ func (c *Client) monitorShards() {
 			for _, shard := range c.layout.Load().listAllShards() {
 				shard.runLocked(shard.checkTimeouts)
 			}
+			c.links.checkPaths(c.paths.Table)
 		}
 	}
 }

@@ -25,6 +25,7 @@ const (
 type connection struct {
 	shard       *shard
 	route       *routing.Connection[*request]
+	relay       string
 	closeSocket context.CancelFunc
 	canWrite    sync.Cond
 	batch       []byte // the next write
@@ -35,7 +36,7 @@ type connection struct {
 // OpenSocket requires the mutex.
 func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &connection{shard: s, route: route, closeSocket: cancel}
+	c := &connection{shard: s, route: route, relay: s.client.paths.Table.GetRelay(route.GetAddress()), closeSocket: cancel}
 	c.canWrite.L = &s.mutex
 	checkClock := s.client.clock.newStopCheck()
 	s.client.goroutines.Go(func() {
@@ -73,7 +74,9 @@ func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 	client := c.shard.client
 	verified := respconn.Conn{Address: c.route.GetAddress(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		defer c.shard.runLocked(c.route.HandleDialEnd)
-		return client.dialShard(ctx, address)
+		return client.newDialer(c.relay, func(err error) {
+			c.shard.runLocked(func() { client.paths.CheckFailedDial(c.shard.router, address, err) })
+		})(ctx, address)
 	}}
 	identity, err := client.tracker.ConnectVerified(ctx, &verified, c.shard.number)
 	c.shard.runLocked(func() { c.route.RecordIdentity(identity) })

@@ -67,7 +67,7 @@ func TestTimeoutMatchesTheCauseOfFailedHandshakes(t *testing.T) {
 // The client has no monitor goroutine here, whose next tick would also deliver the failure.
 func TestRequestThatExpiresInTheWriterFailsWithoutAnotherEvent(t *testing.T) {
 	dialed := dialMock(t, startMockCluster(t, 1, 1)[0][0], Options{})
-	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, dialShard: dialed.dialShard, debitRetryTimeout: time.Nanosecond}
+	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, paths: dialed.paths, debitRetryTimeout: time.Nanosecond}
 	client.layout.Store(client.newLayout(dialed.layout.Load().table, &layout{}))
 	defer client.goroutines.Wait()
 	defer client.layout.Load().shards[0].close(ErrClosed)

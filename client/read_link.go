@@ -25,6 +25,7 @@ type linkSet struct {
 // readLink carries the reads of all shards that one machine leads. Its mutex is taken after that of a shard.
 type readLink struct {
 	client *Client
+	relay  string
 	cancel context.CancelFunc
 	// checkClock is the result of leaseClock.newStopCheck.
 	checkClock func() time.Duration
@@ -72,7 +73,7 @@ func (s *shard) OpenChannel(route routing.LinkChannel[*request]) routing.Channel
 	l := set.links[address]
 	if l == nil {
 		ctx, cancel := context.WithCancel(s.client.ctx)
-		l = &readLink{client: s.client, cancel: cancel, checkClock: s.client.clock.newStopCheck(), channels: map[uint32]*linkChannel{}}
+		l = &readLink{client: s.client, relay: s.client.paths.Table.GetRelay(address), cancel: cancel, checkClock: s.client.clock.newStopCheck(), channels: map[uint32]*linkChannel{}}
 		l.canWrite.L, set.links[address] = &l.mutex, l
 		s.client.goroutines.Go(func() { l.runLink(ctx, address) })
 	}
@@ -87,7 +88,7 @@ func (s *shard) OpenChannel(route routing.LinkChannel[*request]) routing.Channel
 func (l *readLink) runLink(ctx context.Context, address string) {
 	defer l.closeChannels(address)
 	defer l.cancel()
-	handshake := respconn.Conn{Address: address, Dial: l.client.dialShard}
+	handshake := respconn.Conn{Address: address, Dial: l.client.newDialer(l.relay, func(error) {})}
 	if reply, err := handshake.Execute(ctx, readlink.ListUpgradeArguments()...); err != nil || reply.Kind != resp.KindSimpleString || !handshake.IsOpen() {
 		handshake.Close()
 		return

@@ -213,6 +213,7 @@ func (s *shard) RecordRetry(routed routedRequest) { routed.Payload.mayBeExecuted
 func (s *shard) RecordLeaderChange(error) { s.client.tracker.RequestRefresh() }
 
 func (s *shard) checkTimeouts() {
+	s.client.paths.CheckRouter(s.router)
 	if s.router.CheckTimeouts(); s.router.IsObsolete() {
 		s.closeCause = routing.ErrSlotMoved
 		s.router.Close(s.closeCause)

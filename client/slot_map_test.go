@@ -58,7 +58,7 @@ func TestClientRoutesByShardNumberInAnySlotMap(t *testing.T) {
 func TestRequestsFollowTheirSlotsWhileCallersCancel(t *testing.T) {
 	shards := startMockCluster(t, 2, 1)
 	dialed := dialMock(t, shards[0][0], Options{})
-	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, dialShard: dialed.dialShard} // Only the test changes its layout.
+	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, paths: dialed.paths} // Only the test changes its layout.
 	client.layout.Store(client.newLayout(dialed.layout.Load().table, &layout{}))
 	defer func() {
 		for _, shard := range client.layout.Load().listAllShards() {

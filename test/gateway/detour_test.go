@@ -13,9 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/detour"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
@@ -115,4 +118,45 @@ func TestTunnelLeadsOnlyAWriterToThePortsOfTheCluster(t *testing.T) {
 	tunnel := &connection{Conn: tls.Client(socket, g.admin.ConfigureTLS(node.GetClientAddress())), t: t}
 	tunnel.runScript("GET a => NOAUTH...")
 	tunnel.runScript("AUTH admin " + g.admin.Secret + " => OK\nSET a 1 => OK\nCLIENT TUNNEL => ERR CLIENT TUNNEL needs a connection to a gateway")
+}
+
+func TestGoClientReachesALeaderThroughAnotherMachine(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		t.Run(fmt.Sprint("tls=", usesTLS), func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault, ReplicaCount: 3, UsesTLS: usesTLS})
+			ctx, leader, cuts := testcluster.NewContext(t), cluster.WaitForLeader(0), new(detour.Cuts)
+			goClient, err := client.Dial(ctx, client.Options{
+				AllowAnyIncarnation: true, Addresses: cluster.GetAddresses(), GetCredentials: adminclient.GetCredentialSource(cluster.Topology), DialConnection: cuts.DialAddress,
+			})
+			require.NoError(t, err)
+			defer goClient.Close()
+			_, err = goClient.Execute(ctx, "SET", "card", "1000000")
+			require.NoError(t, err)
+			balance := int64(1_000_000)
+			debitUntil := func(expectsTunnels bool) {
+				testcluster.WaitForValue(t, strconv.FormatBool(expectsTunnels), func() string {
+					balance--
+					decision, err := goClient.Debit(ctx, "card", 1)
+					require.NoError(t, err)
+					require.Equal(t, balance, decision.Remaining)
+					var tunnelCount uint64
+					for _, node := range cluster.Topology.Nodes {
+						status, err := cluster.Admin.GetGatewayStatus(ctx, node.Machine)
+						if err != nil || status == nil || status.Report == nil {
+							return fmt.Sprint(err)
+						}
+						tunnelCount += status.Report.Counters["tunnels"]
+					}
+					return strconv.FormatBool(tunnelCount > 0)
+				})
+			}
+			debitUntil(false)
+			gateway, _ := cluster.Topology.FindGatewayAddress(leader.Machine)
+			cuts.SetCuts(map[string]bool{leader.GetClientAddress(): true, gateway: true}, false)
+			debitUntil(true)
+			cuts.SetCuts(nil, false)
+			debitUntil(false)
+		})
+	}
 }

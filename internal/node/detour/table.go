@@ -1,5 +1,5 @@
-// Package detour lets a gateway reach an address through the gateway of another machine while the direct path is down
-// (journal/detours.md). A tunnel carries the bytes of one connection unchanged, so TLS, identity, leases and the order
+// Package detour lets a gateway or a Go client reach an address through the gateway of another machine while the direct path
+// is down (journal/detours.md). A tunnel carries the bytes of one connection unchanged, so TLS, identity, leases and the order
 // of writes hold from end to end.
 package detour
 

@@ -125,9 +125,13 @@ func hasReachedHost(err error) bool { return err == nil || errors.Is(err, syscal
 
 // OpenSocket returns a Unix socket that leads to address through relay, which it forgets if that fails. The caller owns fd.
 func (t *Table) OpenSocket(relay, address string) (fd int, err error) {
-	ctx, cancel := context.WithTimeout(t.ctx, sessionTimeout)
+	return t.openRelayedSocket(t.ctx, relay, address)
+}
+
+func (t *Table) openRelayedSocket(ctx context.Context, relay, address string) (fd int, err error) {
+	tunnelContext, cancel := context.WithTimeout(ctx, sessionTimeout)
 	defer cancel()
-	if fd, err = t.openTunnel(ctx, relay, address); !hasReachedHost(err) && t.GetRelay(address) == relay {
+	if fd, err = t.openTunnel(tunnelContext, relay, address); !hasReachedHost(err) && ctx.Err() == nil && t.GetRelay(address) == relay {
 		t.setRelay(address, "")
 	}
 	return fd, err
@@ -135,11 +139,15 @@ func (t *Table) OpenSocket(relay, address string) (fd int, err error) {
 
 // DialAddress is a respconn.DialFunc that uses the present relay of address, if there is one.
 func (t *Table) DialAddress(ctx context.Context, address string) (net.Conn, error) {
-	relay := t.GetRelay(address)
+	return t.DialThrough(ctx, t.GetRelay(address), address)
+}
+
+// DialThrough takes the direct path if relay is "". It forgets a relay that fails.
+func (t *Table) DialThrough(ctx context.Context, relay, address string) (net.Conn, error) {
 	if relay == "" {
 		return t.options.DialDirect(ctx, address)
 	}
-	fd, err := t.openTunnel(ctx, relay, address)
+	fd, err := t.openRelayedSocket(ctx, relay, address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,9 @@
 package routing
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A host that can choose between several paths to a node inspects the connections.
 
@@ -25,6 +28,9 @@ func (c *Connection[P]) GetGatewayAddress() string { return c.gateway.address }
 func (c *Connection[P]) IsUnresponsive() bool {
 	return c.isSilent() && (!c.isAwaitingLeader || c.silence >= ReadTimeout)
 }
+
+// GetNodeSilence returns for how long c has waited since the last progress of any connection to its node.
+func (c *Connection[P]) GetNodeSilence() time.Duration { return c.nodeSilence }
 
 // Replace makes the next requests take a new connection, without losing the reply to a write in flight.
 func (c *Connection[P]) Replace() {
