@@ -62,7 +62,7 @@ func checkStatus(t *testing.T, report *history.Report, expected history.Status, 
 }
 
 func TestScenariosKeepThePromises(t *testing.T) {
-	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "machine-link-cut", "zone-killed", "pause-leader-2s", "stale-follower", "service-paused", "service-without-leader", "service-clock-stop", "p6-shared-cp-over"} {
+	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "machine-link-cut", "bulk-faults", "zone-killed", "pause-leader-2s", "stale-follower", "service-paused", "service-without-leader", "service-clock-stop", "p6-shared-cp-over"} {
 		t.Run(name, func(t *testing.T) {
 			report := runAndCheck(t, name, newTestOptions(t))
 			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7, history.P8)

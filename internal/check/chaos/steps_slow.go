@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-// This file holds the scenarios in which one machine works, but slowly.
+// This file holds the scenarios in which machines work, but slowly.
 
 const (
 	// loadGuardDuration exceeds the time for which the successor of a slow leader must be fast before it hands over.
@@ -39,6 +39,7 @@ func listSlowMachineScenarios() []Scenario {
 			return disturbLinks(fmt.Sprintf("delay of %v, %.0f%% loss", rule.Delay, 100*rule.Loss), rule)
 		}),
 		newScenario("slow-disk", "needs 1 s for each disk operation", func(*script) faultKind { return delayDisk(time.Second) }),
+		{Name: "bulk-faults", Description: "a leading machine is killed, paused and cut off beside a bulk load, which resumes and loses no write", clusterSteps: injectFaultsBesideBulkLoad},
 	}
 }
 
