@@ -67,7 +67,7 @@ func (m *Mover) continueImport(now clock.Instant, isFollowing bool) (delay time.
 		return retryDelay, err
 	}
 	m.dropAppliedSteps()
-	runSize, readsEffects := m.pacer.beginRound(now), c.isScanned && isFollowing && (len(c.steps) == 0 || c.steps[0].Kind == kv.StepEffects)
+	runSize, readsEffects := m.pacer.beginRound(now, c.batch.EffectSize), c.isScanned && isFollowing && (len(c.steps) == 0 || c.steps[0].Kind == kv.StepEffects)
 	if !c.isScanned || readsEffects {
 		if err := m.readSteps(runSize); err != nil {
 			m.Cancel(fmt.Errorf("read the source's export: %w", err))

@@ -107,11 +107,11 @@ func runLoadedMove(t *testing.T, load bulkLoad) *loadedMove {
 
 func TestMoveEndsUnderBulkLoadOnItsSlots(t *testing.T) {
 	for name, load := range map[string]bulkLoad{
-		"faster than any move":          {rate: 2 * maxRate, valueSize: 10_000, commitTime: 4 * time.Millisecond},
-		"slow commits":                  {rate: 2 << 20, valueSize: 1000, commitTime: 1200 * time.Millisecond},
-		"values above a remainder":      {rate: 8 << 20, valueSize: 200 << 10, commitTime: 100 * time.Millisecond},
-		"slow commits of such values":   {rate: 1 << 20, valueSize: 900 << 10, commitTime: 1200 * time.Millisecond},
-		"a copy that outlasts the size": {rate: 20 << 20, valueSize: 20_000, storedSize: 4 << 20, commitTime: 4 * time.Millisecond},
+		"faster than any move":             {rate: 2 * maxRate, valueSize: 10_000, commitTime: 4 * time.Millisecond},
+		"slow commits":                     {rate: 2 << 20, valueSize: 1000, commitTime: 1200 * time.Millisecond},
+		"values above a remainder":         {rate: 8 << 20, valueSize: 200 << 10, commitTime: 100 * time.Millisecond},
+		"slow commits of such values":      {rate: 1 << 20, valueSize: 900 << 10, commitTime: 1200 * time.Millisecond},
+		"a copy that outlasts the backlog": {rate: 20 << 20, valueSize: 20_000, storedSize: 16 << 20, commitTime: 400 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			load.tag = movingTag

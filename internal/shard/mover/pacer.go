@@ -11,7 +11,9 @@ const (
 	minRate, maxRate = 256 << 10, 64 << 20
 	// Whatever the clients' latency, a move keeps the rate that copies its size in maxCopyDuration, up to maxFloorRate.
 	// On busy machines that latency is too high without any move.
-	maxCopyDuration, maxFloorRate = 30 * time.Second, 16 << 20
+	maxCopyDuration, maxFloorRate = 15 * time.Second, 24 << 20
+	// It also keeps effectRateFactor times the rate of the writes to its slots, which a longer copy would only add to it.
+	effectRateFactor = 2
 	// The rate doubles in each round until the first congestion, and then rises by 1/riseDivisor.
 	riseDivisor = 8
 
@@ -35,13 +37,20 @@ type pacer struct {
 	runSize             int
 	hasFailed, isUrgent bool
 	roundTime           clock.Instant
+	// startTime is that of the first run.
+	startTime clock.Instant
 }
 
-// beginRound returns the size of the next run.
-func (p *pacer) beginRound(now clock.Instant) int {
+// beginRound takes kv.ExportBatch.EffectSize, and returns the size of the next run.
+func (p *pacer) beginRound(now clock.Instant, effectSize int64) int {
+	if p.sentSize == 0 {
+		p.startTime = now
+	}
+	effectRate := float64(effectSize) / max(now.Sub(p.startTime), time.Second).Seconds()
 	duration := max(0, now.Sub(p.roundTime))
 	p.roundTime = now
-	p.rate = max(p.rate, minRate, min(max(p.expectedSize, p.sentSize)/int64(maxCopyDuration.Seconds()), maxFloorRate))
+	floor := max(max(p.expectedSize, p.sentSize)/int64(maxCopyDuration.Seconds()), int64(effectRateFactor*effectRate))
+	p.rate = max(p.rate, minRate, min(floor, maxFloorRate))
 	if p.hasFailed || duration > maxRoundDuration {
 		return max(1, p.runSize/2)
 	}

@@ -12,7 +12,7 @@ import (
 // measureCopy returns the time for size bytes, if each round takes roundTrip besides the pace of its run.
 func measureCopy(size int64, roundTrip time.Duration, isCongested bool) (elapsed time.Duration) {
 	for p := (pacer{expectedSize: size}); p.sentSize < size; {
-		runSize := p.beginRound(clock.Instant(elapsed))
+		runSize := p.beginRound(clock.Instant(elapsed), 0)
 		elapsed += roundTrip + time.Duration(runSize)*time.Second/time.Duration(p.rate)
 		p.endRound(runSize, false, isCongested, false)
 	}
@@ -26,7 +26,7 @@ func TestCopyReachesItsRateDespiteRoundTrips(t *testing.T) {
 }
 
 func TestLastingCongestionSlowsACopyToABoundedDuration(t *testing.T) {
-	for _, size := range []int64{16 << 20, 400 << 20} {
+	for _, size := range []int64{16 << 20, 300 << 20} {
 		require.InDelta(t, maxCopyDuration*5/4, measureCopy(size, 10*time.Millisecond, true), float64(maxCopyDuration/4))
 	}
 }
@@ -34,19 +34,27 @@ func TestLastingCongestionSlowsACopyToABoundedDuration(t *testing.T) {
 func TestFailedOrSlowRoundHalvesTheNextRun(t *testing.T) {
 	p := pacer{rate: maxRate}
 	p.endRound(MaxRunSize, true, false, false)
-	require.Equal(t, MaxRunSize/2, p.beginRound(0))
+	require.Equal(t, MaxRunSize/2, p.beginRound(0, 0))
 	p.endRound(MaxRunSize/2, false, false, false)
-	require.Equal(t, MaxRunSize/4, p.beginRound(clock.Instant(maxRoundDuration+1)))
+	require.Equal(t, MaxRunSize/4, p.beginRound(clock.Instant(maxRoundDuration+1), 0))
 }
 
 func TestRunOnANarrowLinkEndsBeforeItsTimeout(t *testing.T) {
 	const linkRate = 50_000
 	var p pacer
 	for now := clock.Instant(0); p.sentSize < 100*linkRate; {
-		runSize := p.beginRound(now)
+		runSize := p.beginRound(now, 0)
 		duration := time.Duration(runSize) * time.Second / linkRate
 		require.LessOrEqual(t, duration, 2*maxRoundDuration)
 		now = now.Add(duration)
 		p.endRound(runSize, false, false, false)
 	}
+}
+
+func TestCopyOutrunsTheWritesToItsSlotsDespiteCongestion(t *testing.T) {
+	const writeRate = 5 << 20
+	var p pacer
+	p.endRound(p.beginRound(0, 0), false, true, false)
+	p.beginRound(clock.Instant(2*time.Second), 2*writeRate)
+	require.Greater(t, p.rate, int64(writeRate))
 }
