@@ -13,7 +13,7 @@ import (
 
 const (
 	pathMemoryExhaustedInTransfer Path = "memory/exhausted-during-snapshot-transfer"
-	pathFollowerMemoryReported    Path = "memory/follower-stops-growth"
+	pathFollowerMemoryReported    Path = "memory/follower-counts-as-failed"
 	pathRequestIDExpired          Path = "memory/request-id-expired"
 )
 
@@ -31,7 +31,8 @@ func (i *faultGenerator) exhaustMemory(target *node, duration time.Duration) boo
 	}
 	target.setMemoryLimits(replica.MemoryLimit{Name: "host", TotalSize: 1 << 30})
 	i.runFor(duration)
-	if leader := i.findLeader(); leader != nil && leader != target && leader.process.replica.CheckMachineMemory() != nil {
+	if leader := i.findLeader(); leader != nil && leader != target &&
+		slices.ContainsFunc(leader.process.replica.GetStatus().Peers, func(peer raft.PeerStatus) bool { return peer.IsFailedForMemory }) {
 		i.countPath(pathFollowerMemoryReported)
 	}
 	target.setMemoryLimits()

@@ -53,19 +53,19 @@ func TestLeaderStatusYieldsProblemsOfTheNodeAtFault(t *testing.T) {
 		expected     string
 		canWrite     bool
 	}{
-		"earlier release":              {func(s *nodeStatus) { s.Conditions = adminapi.Conditions{} }, "", true},
-		"clocks at opposite bounds":    {setDrifts(0.01, 0.01, 0.01), "", true},
-		"fast leader":                  {setDrifts(-0.02, -0.02, -0.02, -0.02), "clock_drift:1", true},
-		"fast leader and follower":     {setDrifts(-0.02, -0.02, -0.02), "clock_drift:1 clock_drift:5", true},
-		"followers that drift apart":   {setDrifts(0.008, -0.008), "clock_drift:2 clock_drift:3", true},
-		"old drift of a dead follower": {func(s *nodeStatus) { s.Replica.Peers[0] = raft.PeerStatus{ID: 2, ClockDrift: 1} }, "unresponsive:2", true},
-		"no caught-up majority":        {func(s *nodeStatus) { s.Replica.Peers = []raft.PeerStatus{{ID: 2}} }, "unresponsive:2 no_commit_quorum:1", false},
-		"memory below the warning":     {setMemoryPercent(69), "", true},
-		"memory near the limit":        {setMemoryPercent(70), "memory_near_limit:1", true},
-		"memory at the limit":          {setMemoryPercent(100), "memory_limit:1", false},
-		"unwritable identity volume":   {func(s *nodeStatus) { s.Identity = &adminapi.IdentityStatus{LogEndError: "EROFS"} }, "identity_unwritable:1", true},
-		"follower without memory":      {func(s *nodeStatus) { s.Conditions.IsMemberOutOfMemory = true }, "", false},
-		"no memory in earlier release": {func(s *nodeStatus) { s.Replica.MachineMemory.IsRefusingWrites = true }, "memory_low:1", false},
+		"earlier release":                  {func(s *nodeStatus) { s.Conditions = adminapi.Conditions{} }, "", true},
+		"clocks at opposite bounds":        {setDrifts(0.01, 0.01, 0.01), "", true},
+		"fast leader":                      {setDrifts(-0.02, -0.02, -0.02, -0.02), "clock_drift:1", true},
+		"fast leader and follower":         {setDrifts(-0.02, -0.02, -0.02), "clock_drift:1 clock_drift:5", true},
+		"followers that drift apart":       {setDrifts(0.008, -0.008), "clock_drift:2 clock_drift:3", true},
+		"old drift of a dead follower":     {func(s *nodeStatus) { s.Replica.Peers[0] = raft.PeerStatus{ID: 2, ClockDrift: 1} }, "unresponsive:2", true},
+		"no caught-up majority":            {func(s *nodeStatus) { s.Replica.Peers = []raft.PeerStatus{{ID: 2}} }, "unresponsive:2 no_commit_quorum:1", false},
+		"memory below the warning":         {setMemoryPercent(69), "", true},
+		"memory near the limit":            {setMemoryPercent(70), "memory_near_limit:1", true},
+		"memory at the limit":              {setMemoryPercent(100), "memory_limit:1", false},
+		"unwritable identity volume":       {func(s *nodeStatus) { s.Identity = &adminapi.IdentityStatus{LogEndError: "EROFS"} }, "identity_unwritable:1", true},
+		"follower without memory":          {func(s *nodeStatus) { s.Conditions.IsMemberOutOfMemory = true }, "", false},
+		"leader of a majority with memory": {func(s *nodeStatus) { s.Replica.MachineMemory.IsOutOfMemory = true }, "memory_low:1", true},
 	} {
 		status := newLeaderStatus()
 		testCase.changeStatus(status)

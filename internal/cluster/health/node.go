@@ -24,7 +24,7 @@ func CanRead(status *adminapi.NodeStatus) bool {
 // CanWrite reports whether the node leads a caught-up majority, and accepts writes that add data.
 func CanWrite(status *adminapi.NodeStatus) bool {
 	return status != nil && status.IsServing() && ListVoters(status).CountToleratedFailures() >= 0 && !isAtMemoryLimit(status) &&
-		!status.Conditions.IsMemberOutOfMemory && !status.Replica.MachineMemory.IsRefusingWrites && !status.Conditions.AwaitsReassignment
+		!status.Conditions.IsMemberOutOfMemory && !status.Conditions.AwaitsReassignment
 }
 
 // CheckReady returns nil if a quorum can rely on the node as far as it knows, and otherwise the kind of its problem.
@@ -139,8 +139,8 @@ func (p *Problems) addResourceProblems(status *adminapi.NodeStatus) {
 	if identity := status.Identity; identity != nil && identity.LogEndError != "" {
 		p.AddProblem(IdentityUnwritable, id, "node %d cannot write to its identity directory, and could miss a restore of its data volume (%s)", identity.LogEndError)
 	}
-	if status.Replica.MachineMemory.IsRefusingWrites {
-		p.AddProblem(MemoryLow, id, "the machine of node %d is low on memory, so writes that add data are refused")
+	if status.Replica.MachineMemory.IsOutOfMemory {
+		p.AddProblem(MemoryLow, id, "the machine of node %d is low on memory, so the node counts as failed, or without a majority that has memory, its shard refuses writes that add data")
 	}
 }
 

@@ -41,6 +41,8 @@ func findPeerKind(peer raft.PeerStatus) Kind {
 		return Unresponsive
 	case peer.IsRecovering:
 		return Recovering
+	case peer.IsFailedForMemory:
+		return MemoryLow
 	}
 	return Lagging
 }

@@ -79,7 +79,8 @@ func (s ClusterStatus) ComputeTolerance() health.Tolerance {
 		for _, member := range shard.Members {
 			if !member.IsLearner {
 				location := adminapi.Location{Machine: member.Machine, Zone: member.Zone}
-				shards[index] = append(shards[index], health.Voter{Location: location, IsAvailable: problems.SelectNode(member.ID).FindUnready() == ""})
+				isOutOfMemory := member.Status != nil && member.Status.Replica.MachineMemory.IsOutOfMemory
+				shards[index] = append(shards[index], health.Voter{Location: location, IsAvailable: problems.SelectNode(member.ID).FindUnready() == "" && !isOutOfMemory})
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func findCondition(shard adminclient.ShardStatus, member adminclient.MemberStatu
 		return conditionDown
 	case status.IsDiskStalled:
 		return conditionDiskStalled
-	case status.Replica.MachineMemory.IsRefusingWrites:
+	case status.Replica.MachineMemory.IsOutOfMemory:
 		return conditionMemoryLow
 	case health.FindUnready(status) != "" && !shard.IsStarting:
 		return conditionUncertain

@@ -15,9 +15,10 @@ import (
 
 // The events that name the cause of a handover. Their peer is its target.
 const (
-	EventReturnStarted raft.EventKind = "return-to-preferred-leader"
-	EventLeaderDrained raft.EventKind = "leader-drained"
-	EventLeaderSlow    raft.EventKind = "leader-slow"
+	EventReturnStarted     raft.EventKind = "return-to-preferred-leader"
+	EventLeaderDrained     raft.EventKind = "leader-drained"
+	EventLeaderOutOfMemory raft.EventKind = "leader-out-of-memory"
+	EventLeaderSlow        raft.EventKind = "leader-slow"
 )
 
 // The events of a release without a transfer. Their peer is the successor, if there is one.
@@ -58,6 +59,8 @@ type Policy struct {
 	leaderTime clock.Instant
 	// leaseTime is when this node last held a lease, began its term, or had to finish a snapshot.
 	leaseTime clock.Instant
+	// memoryTime is when this leader last had memory, or no majority had.
+	memoryTime clock.Instant
 	// predecessor is the last other node that this one has followed.
 	predecessor raft.NodeID
 	// urgency is that of the transfer in progress.
@@ -97,7 +100,7 @@ func (p *Policy) ApplyRules(now clock.Reading) {
 	if p.replaceIfOutscored(p.sampleLatencies()) {
 		return
 	}
-	for _, applyRule := range [...]func(*Policy){(*Policy).handOverIfClockStopped, (*Policy).handOverIfStalled, (*Policy).handOverIfNotVoter} {
+	for _, applyRule := range [...]func(*Policy){(*Policy).handOverIfClockStopped, (*Policy).handOverIfStalled, (*Policy).handOverIfNotVoter, (*Policy).handOverIfOutOfMemory} {
 		if !p.isTransferring() {
 			applyRule(p)
 		}
@@ -162,6 +165,17 @@ func (p *Policy) handOverIfNotVoter() {
 	if !p.leader.IsVoter && p.leader.CanServe {
 		// Without an eligible target, the next call tries again.
 		_ = p.startTransfer(raft.None)
+	}
+}
+
+// handOverIfOutOfMemory lets the shard grow without this node. After a failure, the next call tries again.
+func (p *Policy) handOverIfOutOfMemory() {
+	// Followers with as little memory apply the same growth later, and report it with their next responses.
+	const reportHeartbeatCount = 2
+	if !p.core.IsFailedForMemory() {
+		p.memoryTime = p.now.Raw
+	} else if p.now.Raw >= p.memoryTime.Add(reportHeartbeatCount*p.options.Timing.HeartbeatInterval) && p.handOver(func(voter raft.VoterView) bool { return voter.IsFailedForMemory }) == nil {
+		p.reportHandover(EventLeaderOutOfMemory)
 	}
 }
 

@@ -157,7 +157,9 @@ func (p *Policy) getReturnTarget() raft.NodeID {
 // changes of the membership. After a failure, the next check tries again.
 func (p *Policy) handOverFromDrained() {
 	wasTransferring := p.isTransferring()
-	err := p.handOver(func(voter raft.VoterView) bool { return p.core.IsAvoided(voter.ID) || p.isCheckOverdue(voter) })
+	err := p.handOver(func(voter raft.VoterView) bool {
+		return p.core.IsAvoided(voter.ID) || voter.IsFailedForMemory || p.isCheckOverdue(voter)
+	})
 	switch {
 	case err == nil && !wasTransferring:
 		p.reportHandover(EventLeaderDrained)
@@ -167,7 +169,9 @@ func (p *Policy) handOverFromDrained() {
 }
 
 func (p *Policy) isStableSuccessor(id raft.NodeID) bool {
-	isSuccessor := slices.ContainsFunc(p.listSuccessors(), func(voter raft.VoterView) bool { return voter.ID == id && !voter.IsClockSlow })
+	isSuccessor := slices.ContainsFunc(p.listSuccessors(), func(voter raft.VoterView) bool {
+		return voter.ID == id && !voter.IsClockSlow && !voter.IsFailedForMemory
+	})
 	return isSuccessor && p.options.GetConnectionAge(id) >= stableConnectionAge
 }
 

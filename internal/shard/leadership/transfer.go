@@ -116,6 +116,8 @@ func (p *Policy) handOver(isExcluded func(raft.VoterView) bool) error {
 // computePenalty orders targets before their rank or their log does; lower is better.
 func (p *Policy) computePenalty(voter raft.VoterView) int {
 	switch {
+	case voter.IsFailedForMemory:
+		return 5
 	case p.core.IsAvoided(voter.ID) || voter.SharesSlowClock:
 		return 4
 	case p.options.GetConnectionAge(voter.ID) < stableConnectionAge:

@@ -93,18 +93,18 @@ func (c *Core) GetDeliveryTime(peer NodeID) clock.Instant { return c.findFollowe
 // GetLogBase returns the index of the last entry that is no longer in memory.
 func (c *Core) GetLogBase() Index { return c.log.base.Index }
 
-// IsBehindLog reports whether this node leads and peer, which is responsive, needs entries
+// IsBehindLog reports whether this node leads and peer, which is responsive and has the memory, needs entries
 // that are no longer in memory.
 func (c *Core) IsBehindLog(peer NodeID) bool {
 	progress := c.findFollower(peer)
-	return progress != nil && c.leader.isBehindLog(progress) && c.leader.isResponsive(progress)
+	return progress != nil && c.leader.isBehindLog(progress) && c.leader.isResponsive(progress) && !c.leader.isWithheld(progress)
 }
 
 // CanContinueSnapshot is IsBehindLog for a transfer that has begun. Its chunks delay the heartbeats,
 // so peer may be silent for an election timeout or the timeout of a takeover's copy, and a stored chunk counts as a response.
 func (c *Core) CanContinueSnapshot(peer NodeID) bool {
 	follower := c.findFollower(peer)
-	if follower == nil || !c.leader.isBehindLog(follower) || c.leader.isUpgradeRequired(follower) {
+	if follower == nil || !c.leader.isBehindLog(follower) || c.leader.isUpgradeRequired(follower) || c.leader.isWithheld(follower) {
 		return false
 	}
 	since := c.now.Raw.Add(-max(c.config.Timing.ElectionTimeout, c.leader.getCopyTimeout()))

@@ -174,7 +174,7 @@ func (d *delegation) canRoute(follower *progress) bool {
 	if follower.route.isActive {
 		maxSize = maxRoutedSize
 	}
-	return follower.route.grant != 0 && (follower.isCounted() || defect.FormerVoterCounts) && c.leader.isResponsive(follower) && c.leader.transfer.target == None &&
+	return follower.route.grant != 0 && (follower.isCounted() || defect.FormerVoterCounts) && c.leader.isResponsive(follower) && c.leader.transfer.target == None && !c.leader.isWithheld(follower) &&
 		start >= max(c.log.base.Index, c.leader.firstIndex, c.leader.undelegableIndex) && c.log.measureSize(start, c.log.getLastIndex()) <= maxSize
 }
 

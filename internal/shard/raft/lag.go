@@ -98,6 +98,8 @@ func (p PeerStatus) DescribeProblem() string {
 		return "unresponsive"
 	case p.IsRecovering:
 		return "recovering"
+	case p.IsFailedForMemory:
+		return "low on memory"
 	case p.IsLagging:
 		return "lagging"
 	}

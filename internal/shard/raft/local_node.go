@@ -24,6 +24,7 @@ type localNode struct {
 	writeStart                       clock.Instant
 	diskLatency                      latencyMeter
 
+	shortage            memoryShortage
 	isLoaded, isRemoved bool
 	directory           directoryState
 	log                 raftLog

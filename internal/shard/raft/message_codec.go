@@ -41,6 +41,7 @@ var (
 	taggedAppendResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewUintField(12, math.MaxUint64, func(m *Message) *GrantID { return &m.AppendResponse.Grant }),
 		wire.NewUintField(13, math.MaxInt64/2, func(m *Message) *int64 { return &m.AppendResponse.WallTime }),
+		wire.NewBoolField(30, func(m *Message) *bool { return &m.AppendResponse.IsMemoryCritical }),
 	})
 	taggedVoteResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewUintField(13, math.MaxInt64/2, func(m *Message) *int64 { return &m.VoteResponse.WallTime }),

@@ -60,8 +60,8 @@ type AppendResponse struct {
 	StateHash uint64
 	// DiskProgressAge, unless 0, is the time since the end of a disk operation that the follower's log write waited for.
 	DiskProgressAge time.Duration
-	// IsOutOfMemory says that the follower's state must not grow.
-	IsOutOfMemory bool
+	// IsOutOfMemory says that the follower's state must not grow, and IsMemoryCritical that it has little of its reserve left too.
+	IsOutOfMemory, IsMemoryCritical bool
 	// WallTime, unless 0, is the follower's, in Unix milliseconds.
 	WallTime int64
 }

@@ -63,6 +63,8 @@ type progress struct {
 	featureVersion    FeatureVersion
 	hasFeatureVersion bool
 
+	shortage memoryShortage
+
 	drift driftMeter
 	rate  rateCheck
 	clock peerClock
@@ -152,7 +154,7 @@ func (l *leaderState) selectImmediateFollowers() {
 			follower.isNeeded, follower.isImmediate = true, false
 			continue
 		}
-		follower.isNeeded = neededCount > 0 && follower.isCounted()
+		follower.isNeeded = neededCount > 0 && follower.isCounted() && !l.isWithheld(follower)
 		follower.isImmediate = isUrgent || follower.isNeeded
 		if follower.isNeeded {
 			neededCount--
@@ -162,7 +164,7 @@ func (l *leaderState) selectImmediateFollowers() {
 
 // sendEntries sends follower what the window allows, and returns when deferred entries are due.
 func (l *leaderState) sendEntries(follower *progress) clock.Instant {
-	if l.isUpgradeRequired(follower) {
+	if l.isUpgradeRequired(follower) || l.isWithheld(follower) {
 		return clock.Never
 	}
 	for follower.sent < l.log.getLastIndex() && l.hasWindowSpace(follower) {
@@ -229,6 +231,7 @@ func (l *leaderState) handleAppendResponse(message *Message) {
 	l.recordGeneration(follower.id, message.Generation)
 	follower.isRecovering = follower.isRecovering && response.IsRecovering
 	l.recordFollowerLatency(follower, response)
+	follower.recordMemoryShortage(response)
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, response.Round), l.now.Raw, response.Applied
 	if response.Match > follower.match || response.Match == response.Received {
 		follower.lastSync = l.now.Raw

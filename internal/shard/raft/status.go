@@ -39,6 +39,8 @@ type PeerStatus struct {
 	IsResponsive bool   `json:"is_responsive"`
 	// IsLagging is true unless the follower is known to have acknowledged what was committed or sent 1.5 s ago.
 	IsLagging bool `json:"is_lagging"`
+	// IsFailedForMemory is true if the follower is out of memory, while a majority of the voters has memory.
+	IsFailedForMemory bool `json:"is_failed_for_memory,omitempty"`
 	// FeatureVersion is the highest that the follower has reported to support.
 	FeatureVersion FeatureVersion `json:"feature_version"`
 	// Generation is that of the only directory of the follower that counts.
@@ -102,6 +104,6 @@ func (l *leaderState) describePeer(follower *progress) PeerStatus {
 	return PeerStatus{
 		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, FeatureVersion: follower.featureVersion, IsRecovering: follower.isRecovering,
 		IsResponsive: l.isResponsive(follower), IsLagging: l.isLagging(follower) || l.isStalled(follower), ClockDrift: follower.drift.drift, Generation: l.GetGeneration(follower.id),
-		RoundTrip: follower.roundTrip,
+		RoundTrip: follower.roundTrip, IsFailedForMemory: l.isFailedForMemory(follower),
 	}
 }

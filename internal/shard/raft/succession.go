@@ -73,6 +73,8 @@ type VoterView struct {
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
 	IsClockStopped bool
+	// IsFailedForMemory is that of PeerStatus.
+	IsFailedForMemory bool
 	// IsClockSlow is true if the follower's clock is slower than the leader's beyond the drift bound.
 	IsClockSlow bool
 	// SharesSlowClock is true if the leader's clock is too slow for a lease, and the follower's is not known to be faster.
@@ -96,7 +98,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			IsElectable: c.leader.isElectable(follower), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.leader.reachesOtherVoter(follower, false),
 			IsUpToDate: isWithinLog && c.leader.isResponsive(follower) && !c.leader.isLagging(follower), IsBehindLog: c.leader.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 			IsClockSlow: c.leader.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,
-			ReachesOtherVoterWithinLog: c.leader.reachesOtherVoter(follower, true),
+			ReachesOtherVoterWithinLog: c.leader.reachesOtherVoter(follower, true), IsFailedForMemory: c.leader.isFailedForMemory(follower),
 		})
 	}
 	return views

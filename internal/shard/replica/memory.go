@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -24,7 +23,7 @@ const (
 	// nodes under a limit, that is at most a quarter of the reserve.
 	growthDivisor = 4 * reserveDivisor
 
-	// memoryTimeoutDivisor gives, from the election timeout, the lifetime of a follower's report, and the
+	// memoryTimeoutDivisor gives, from the election timeout, the time that a leader has for its handover, and the
 	// bound of the first delay after an abandoned snapshot. That bound doubles up to maxReceiveDelayShift times.
 	memoryTimeoutDivisor = 4
 	maxReceiveDelayShift = 5
@@ -47,9 +46,9 @@ const (
 	// memoryLow lacks the reserve plus the second copy of the state that a received snapshot needs. The state
 	// may hardly grow, but a workload of constant size continues.
 	memoryLow
-	// memoryCritical receives no snapshot.
+	// memoryCritical receives no snapshot, and once the state has grown, no entries that the shard can commit without it.
 	memoryCritical
-	// memoryExhausted refuses every write that may add data.
+	// memoryExhausted counts as out of memory even if the state has not grown.
 	memoryExhausted
 )
 
@@ -64,7 +63,7 @@ func (l MemoryLimit) computeThresholds(stateSize int64) [memoryExhausted]int64 {
 }
 
 // memoryGuard keeps the nodes of a machine from growing until the kernel kills one. It affects only
-// what a leader proposes and when a follower catches up, never the result of a log entry.
+// what a leader proposes, who leads, and when a follower catches up, never the result of a log entry.
 type memoryGuard struct {
 	level memoryLevel
 	// limit is the one that determines level, and requiredSize is its threshold of memoryLow.
@@ -84,16 +83,11 @@ type memoryGuard struct {
 	// collectionTime is when the next garbage collection is due.
 	collectionTime clock.Instant
 
-	fullFollowers []memoryReport
+	// handoverDeadline is when a leader at memoryCritical stops the growth, although a majority has memory.
+	handoverDeadline clock.Instant
 	// receiveTime is the earliest start of a transfer after abandonCount abandoned ones.
 	receiveTime  clock.Instant
 	abandonCount int
-}
-
-// memoryReport says that a follower cannot grow. It expires, so that a dead follower blocks no write.
-type memoryReport struct {
-	follower raft.NodeID
-	deadline clock.Instant
 }
 
 // IsCollectionDue reports whether the caller must return its garbage to the kernel and read the limits again
@@ -179,43 +173,43 @@ func (r *Replica) isOutOfMemory() bool {
 	return guard.level == memoryExhausted || guard.level >= memoryLow && guard.state == r.state && r.state.GetMemoryUsage() > guard.maxStateSize
 }
 
+func (r *Replica) isMemoryCritical() bool {
+	return r.memoryGuard.level >= memoryCritical && r.isOutOfMemory()
+}
+
 func (r *Replica) attachMemoryReport(message *raft.Message) {
-	if message.Type == raft.MessageAppendResponse {
-		message.AppendResponse.IsOutOfMemory = r.isOutOfMemory()
+	if response := message.AppendResponse; message.Type == raft.MessageAppendResponse {
+		response.IsOutOfMemory, response.IsMemoryCritical = r.isOutOfMemory(), r.isMemoryCritical()
 	}
 }
 
-func (r *Replica) receiveMemoryReport(response *raft.Message) {
-	guard := &r.memoryGuard
-	guard.fullFollowers = slices.DeleteFunc(guard.fullFollowers, func(report memoryReport) bool {
-		return report.follower == response.From || r.now >= report.deadline
-	})
-	if response.AppendResponse.IsOutOfMemory {
-		deadline := r.options.Clock.Now().Raw.Add(max(r.options.Timing.ElectionTimeout/memoryTimeoutDivisor, 2*r.options.Timing.HeartbeatInterval))
-		guard.fullFollowers = append(guard.fullFollowers, memoryReport{response.From, deadline})
+// updateMemoryShortage precedes each decision that depends on the memory.
+func (r *Replica) updateMemoryShortage() {
+	r.core.SetMemoryShortage(r.isOutOfMemory(), r.isMemoryCritical())
+	if !r.isMemoryCritical() || !r.core.IsLeader() {
+		r.memoryGuard.handoverDeadline = r.now.Add(r.options.Timing.ElectionTimeout / memoryTimeoutDivisor)
 	}
 }
 
 // ErrMemoryExhausted is part of the error of CheckMachineMemory if this node has nearly used up its reserve.
 var ErrMemoryExhausted = errors.New("memory is exhausted")
 
-// CheckMachineMemory returns an error if the machine of a member lacks the memory for more data. The
-// caller should then refuse the writes that add data.
+// CheckMachineMemory returns an error if a voter stops the growth, or if this leader has a critical shortage
+// and cannot hand over. The caller should then refuse the writes that add data.
 func (r *Replica) CheckMachineMemory() error {
 	const remedy = "delete keys, add memory, or move nodes to another machine"
 	guard := &r.memoryGuard
-	if r.isOutOfMemory() {
+	r.updateMemoryShortage()
+	switch id := r.core.FindVoterThatStopsGrowth(); {
+	case id == r.options.ID || r.now > guard.handoverDeadline:
 		err := fmt.Errorf("the machine of node %d is low on memory: %d of %d bytes (%s) are available, and %d must remain; %s",
 			r.options.ID, guard.limit.AvailableSize, guard.limit.TotalSize, guard.limit.Name, guard.requiredSize, remedy)
 		if guard.level == memoryExhausted {
 			err = fmt.Errorf("%w (%w)", err, ErrMemoryExhausted)
 		}
 		return err
-	}
-	for _, report := range guard.fullFollowers {
-		if r.now < report.deadline {
-			return fmt.Errorf("the machine of node %d, a follower of this shard, is low on memory; %s", report.follower, remedy)
-		}
+	case id != raft.None:
+		return fmt.Errorf("the machine of node %d, a follower that this shard's majority needs, is low on memory; %s", id, remedy)
 	}
 	return nil
 }
@@ -226,11 +220,12 @@ type MemoryStatus struct {
 	AvailableBytes int64  `json:"available_bytes"`
 	// RequiredBytes is the value of AvailableBytes below which the state stops growing.
 	RequiredBytes int64 `json:"required_bytes"`
-	// IsRefusingWrites is true while this node makes its shard refuse the writes that add data.
-	IsRefusingWrites bool `json:"is_refusing_writes"`
+	// IsOutOfMemory is true while the state must not grow, or the node lags and has no memory for a snapshot. Its key is that of release 0.5.0.
+	IsOutOfMemory bool `json:"is_refusing_writes"`
 }
 
 func (r *Replica) getMemoryStatus() MemoryStatus {
 	guard := &r.memoryGuard
-	return MemoryStatus{LimitName: guard.limit.Name, AvailableBytes: guard.limit.AvailableSize, RequiredBytes: guard.requiredSize, IsRefusingWrites: r.isOutOfMemory()}
+	isWaiting := (guard.hasReportedShortage || guard.level >= memoryCritical) && r.core.GetStatus().IsLagging
+	return MemoryStatus{LimitName: guard.limit.Name, AvailableBytes: guard.limit.AvailableSize, RequiredBytes: guard.requiredSize, IsOutOfMemory: r.isOutOfMemory() || isWaiting}
 }

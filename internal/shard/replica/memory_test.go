@@ -2,12 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // These are available sizes under a limit of 16 GiB, whose reserve is 1 GiB.
@@ -33,11 +35,15 @@ func startHalfFilledShard(t *testing.T) []*testNode {
 	return shard
 }
 
-func TestLowMemoryOfAnyMemberStopsGrowth(t *testing.T) {
-	for index, expected := range []string{"node 1 is low on memory: 1073741824 of 17179869184 bytes (/cgroup)", "node 2, a follower"} {
+func TestLowMemoryOfAMajorityStopsGrowth(t *testing.T) {
+	for index, expected := range []string{"node 1 is low on memory: 1073741824 of 17179869184 bytes (/cgroup)", "a follower that this shard's majority needs"} {
 		shard := startHalfFilledShard(t)
 		leader := shard[0]
-		shard[index].setAvailableMemory(lowSize)
+		setAvailableMemory := func(size int64) {
+			shard[index].setAvailableMemory(size)
+			shard[2].setAvailableMemory(size)
+		}
+		setAvailableMemory(lowSize)
 		leader.writeCount = 0
 		writeValues(t, shard, testKeyCount/2)
 		require.NoError(t, leader.CheckMachineMemory(), "overwrites add no data")
@@ -45,7 +51,7 @@ func TestLowMemoryOfAnyMemberStopsGrowth(t *testing.T) {
 		const addedCount = testKeyCount / growthDivisor
 		for range addedCount {
 			writeValues(t, shard, 1)
-			shard[index].setAvailableMemory(lowSize)
+			setAvailableMemory(lowSize)
 		}
 		require.ErrorContains(t, leader.CheckMachineMemory(), expected)
 
@@ -57,18 +63,20 @@ func TestLowMemoryOfAnyMemberStopsGrowth(t *testing.T) {
 		runShard(shard, time.Second)
 		require.NoError(t, leader.CheckMachineMemory(), "after deletes")
 
-		shard[index].setAvailableMemory(normalSize)
+		setAvailableMemory(normalSize)
 		writeValues(t, shard, 4*addedCount)
 		require.NoError(t, leader.CheckMachineMemory(), "with enough memory")
 	}
 }
 
-func TestMemoryReportOfDeadFollowerExpires(t *testing.T) {
+func TestMemoryReportOfDeadFollowerBlocksNoWrite(t *testing.T) {
 	shard := startHalfFilledShard(t)
+	shard[1].setAvailableMemory(exhaustedSize)
 	shard[2].setAvailableMemory(exhaustedSize)
 	runShard(shard, 10*time.Second)
-	require.ErrorContains(t, shard[0].CheckMachineMemory(), "node 3")
-	runShard(shard[:2], 3*time.Second)
+	require.ErrorContains(t, shard[0].CheckMachineMemory(), "a follower")
+	shard[1].setAvailableMemory(normalSize)
+	runShard(shard[:2], time.Second)
 	require.NoError(t, shard[0].CheckMachineMemory())
 }
 
@@ -147,12 +155,43 @@ func TestGarbageIsCollectedBeforeEachMeasure(t *testing.T) {
 	require.True(t, isCollectionDue(exhaustedSize), "after collectionInterval")
 }
 
-// journal/bugs/one-low-machine-stops-debits.md describes the bug. Remove this test with its row in docs/known-issues.md.
-func TestKnownIssueLowMemoryOfAMinorityStopsGrowth(t *testing.T) {
-	shard := startTestNodes(t, 5)
-	runShard(shard, 30*time.Second)
-	require.NoError(t, shard[0].CheckMachineMemory())
-	shard[4].setAvailableMemory(exhaustedSize)
-	runShard(shard, 15*time.Second)
-	require.ErrorContains(t, shard[0].CheckMachineMemory(), "node 5, a follower", "the correct result is nil")
+// journal/bugs/one-low-machine-stops-debits.md describes the bug.
+func TestMinorityThatIsLowOnMemoryCountsAsFailed(t *testing.T) {
+	for _, availableSize := range []int64{lowSize, exhaustedSize} {
+		shard := startHalfFilledShard(t)
+		leader, low := shard[0], shard[2]
+		low.setAvailableMemory(availableSize)
+		runShard(shard, time.Second)
+		previousSize := low.state.GetMemoryUsage()
+		for range testKeyCount / 4 {
+			require.NoError(t, leader.CheckMachineMemory())
+			require.NoError(t, leader.proposeValue())
+			runShard(shard, 5*time.Millisecond)
+		}
+		runShard(shard, time.Second)
+		require.Equal(t, "low on memory", leader.GetStatus().Peers[1].DescribeProblem())
+		require.Equal(t, leader.state.GetHash(), shard[1].state.GetHash())
+		require.Equal(t, availableSize == lowSize, leader.state.GetHash() == low.state.GetHash(), "it follows unless its shortage is critical")
+		require.Equal(t, availableSize == exhaustedSize, low.state.GetMemoryUsage() == previousSize)
+
+		// Once the majority needs it, it follows again, and a critical shortage stops the growth.
+		remaining := []*testNode{leader, low}
+		runShard(remaining, 8*time.Second)
+		require.Equal(t, availableSize == exhaustedSize, leader.CheckMachineMemory() != nil)
+		writeValues(t, remaining, 1)
+		require.Equal(t, leader.core.GetStatus().LastIndex, low.core.GetStatus().LastIndex)
+	}
+}
+
+func TestLeaderThatIsLowOnMemoryHandsOver(t *testing.T) {
+	shard := startHalfFilledShard(t)
+	shard[0].setAvailableMemory(exhaustedSize)
+	require.NoError(t, shard[0].CheckMachineMemory(), "during the handover")
+	runShard(shard, 2*time.Second)
+	require.False(t, shard[0].IsLeader())
+	successor := shard[slices.IndexFunc(shard, func(n *testNode) bool { return n.IsLeader() })]
+	require.NoError(t, successor.CheckMachineMemory())
+	require.NoError(t, successor.TransferLeadership(raft.None))
+	runShard(shard, time.Second)
+	require.False(t, shard[0].IsLeader() || successor.IsLeader(), "the third node is the best target")
 }

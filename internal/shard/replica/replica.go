@@ -250,7 +250,6 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 		r.receiveAgreedHash(message)
 	case raft.MessageAppendResponse:
 		r.receiveFollowerHash(message)
-		r.receiveMemoryReport(message)
 		r.receiveDiskProgress(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
@@ -294,6 +293,7 @@ func (r *Replica) Process() time.Duration {
 	r.proposeTimestamp(now)
 	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.advanceMoves(now.Raw), r.proposeBatch(now), r.proposeTick(now))
 	deadline = min(deadline, r.writes.pacer.AdvanceTime(now.Raw))
+	r.updateMemoryShortage()
 	r.policy.ApplyRules(now)
 	r.updatePermit()
 	deadline = min(deadline, r.core.AdvanceTimers(now))

@@ -12,7 +12,7 @@ type Conditions struct {
 	IsIsolated     bool `json:"is_isolated"`
 	// CanConfirmReads is true if the node answers the reads of any client by asking a majority.
 	CanConfirmReads bool `json:"can_confirm_reads"`
-	// IsMemberOutOfMemory is true if the machine of this node or of a follower lacks the memory for more data.
+	// IsMemberOutOfMemory is true if CheckMachineMemory fails.
 	IsMemberOutOfMemory bool    `json:"is_member_out_of_memory"`
 	MaxClockDrift       float64 `json:"max_clock_drift"`
 }
