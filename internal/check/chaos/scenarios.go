@@ -57,6 +57,7 @@ func ListScenarios() []Scenario {
 	return append(scenarios,
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule, followsFeed: true},
 		Scenario{Name: "soak", Description: "random faults on part of the shards for --duration; memory, disk use, descriptors and p99 must level off", schedule: runSoak, isSoak: true},
+		newHealingScenario(),
 		Scenario{Name: "failover", Description: "measures the read gap of each kind of failover, --trials times", schedule: measureFailovers, needsClientDriver: true},
 		Scenario{Name: "unbounded-freeze", Description: "unobservably stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with read mode lease", shardSteps: cutWithStoppedClock(injector.BothClocks, true)},
 	)

@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
@@ -57,8 +58,9 @@ type workload struct {
 	commonPrefix string
 	// readOnlyAnswers maps each raft.NodeID to the start of the last READONLY probe that it answered.
 	readOnlyAnswers sync.Map
-	// startProbe is set by connectClients.
-	startProbe func(node topology.Node)
+	// startProbe is set by connectClients. It adds the function that ends the probes of node to stopFunctions.
+	startProbe    func(node topology.Node)
+	stopFunctions map[raft.NodeID]context.CancelFunc
 }
 
 // shardWorkload owns the sampled keys of one shard: a register and an account in each generation.
@@ -129,7 +131,10 @@ func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines, dials sync.WaitGroup
 	started := make(chan struct{})
+	w.stopFunctions = map[raft.NodeID]context.CancelFunc{}
 	w.startProbe = func(node topology.Node) {
+		ctx, stop := context.WithCancel(ctx)
+		w.stopFunctions[node.ID] = stop
 		for _, isReadOnly := range []bool{false, true} {
 			dials.Add(1)
 			waitForStart := sync.OnceFunc(func() {

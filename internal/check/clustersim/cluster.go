@@ -36,6 +36,9 @@ type machine struct {
 	runsPreviousRelease bool
 	// isSpare is true if the first cluster file lacks the machine.
 	isSpare bool
+	zone    string
+	// fillCount is the number of faults that keep the disk full.
+	fillCount int
 	// outageCount is the number of faults that keep the machine powered off.
 	outageCount int
 }
@@ -52,8 +55,12 @@ func (r *run) createCluster() {
 	} else {
 		arguments = append(arguments, "--allow-insecure")
 	}
-	for range s.MachineCount {
-		arguments = append(arguments, r.addMachine().Address.String())
+	for index := range s.MachineCount {
+		m := r.addMachine()
+		if arguments = append(arguments, m.Address.String()); s.ZoneCount > 0 {
+			m.zone = fmt.Sprint("z", 1+index%s.ZoneCount)
+			arguments[len(arguments)-1] += "@" + m.zone
+		}
 	}
 	r.firstClusterFile = r.requireCommand(arguments...).Output
 	r.operator.WriteFile(clusterFile, r.firstClusterFile, 0o644)
@@ -71,6 +78,9 @@ func (r *run) createCluster() {
 		r.startSupervisor(m)
 	}
 	r.requireCommand("init", "--config", clusterFile)
+	if s.HasShortReplaceAfter {
+		r.requireCommand("setting", "set", "replace_after="+replaceAfter.String(), "--config", clusterFile)
+	}
 	r.createUsers()
 	var err error
 	if r.cluster, err = topology.LoadCluster(clusterFile); err != nil {
@@ -104,7 +114,7 @@ func (r *run) addMachine() *machine {
 // formatArgument returns the MACHINE of leasekv member.
 func (m *machine) formatArgument() string {
 	if m.isSpare {
-		return m.Name + "=" + m.Address.String()
+		return strings.TrimSuffix(m.Name+"="+m.Address.String()+"@"+m.zone, "@")
 	}
 	return m.Name
 }

@@ -186,19 +186,23 @@ func (f *fault) drawMachines(probability float64) []*machine {
 func (f *fault) powerOff(machines ...*machine) bool {
 	for _, m := range machines {
 		f.writeTrace("fault: power loss of %s for %v", m.Name, f.duration)
-		if m.outageCount++; m.outageCount == 1 {
-			m.PowerOff(f.random.drawBool(0.8))
-		}
-		f.scheduleHealing(func() {
-			if m.outageCount--; m.outageCount == 0 {
-				f.writeTrace("%s boots", m.Name)
-				m.PowerOn()
-				f.startSupervisor(m)
-				f.startLocalReader(m)
-			}
-		})
+		f.scheduleHealing(f.keepPoweredOff(m))
 	}
 	return len(machines) > 0
+}
+
+func (r *run) keepPoweredOff(m *machine) (powerOn func()) {
+	if m.outageCount++; m.outageCount == 1 {
+		m.PowerOff(r.random.drawBool(0.8))
+	}
+	return func() {
+		if m.outageCount--; m.outageCount == 0 {
+			r.writeTrace("%s boots", m.Name)
+			m.PowerOn()
+			r.startSupervisor(m)
+			r.startLocalReader(m)
+		}
+	}
 }
 
 // eraseDisk happens at most once, so that only a minority loses its data.
@@ -274,15 +278,21 @@ func (f *fault) stepWallClock() bool {
 func (f *fault) stallDisk() bool {
 	f.duration = min(f.duration, f.settings.FaultDuration/2) // A stall cannot be ended early.
 	f.writeTrace("fault: stall the disk of %s for %v", f.target.Name, f.duration)
-	f.target.DiskStallEnd = simkernel.GetTime() + f.duration
+	f.target.DiskStallEnd = max(f.target.DiskStallEnd, simkernel.GetTime()+f.duration)
 	return true
 }
 
 func (f *fault) fillDisk() bool {
 	f.writeTrace("fault: fill the disk of %s for %v", f.target.Name, f.duration)
+	f.target.fillCount++
 	f.target.IsDiskFull = true
-	f.scheduleHealing(func() { f.target.IsDiskFull = false })
+	f.scheduleHealing(f.target.freeDisk)
 	return true
+}
+
+func (m *machine) freeDisk() {
+	m.fillCount--
+	m.IsDiskFull = m.fillCount > 0
 }
 
 // freezeMachine pauses a machine together with its lease clocks. It happens at most once, and stays below max_clock_pause.

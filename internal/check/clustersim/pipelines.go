@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -175,6 +176,10 @@ func (c *pipelineClient) checkReply(request pipelinedRequest, reply resp.Reply) 
 }
 
 func (c *pipelineClient) handleError(request pipelinedRequest, text []byte) {
+	if c.permitsOutOfMemory && bytes.HasPrefix(text, []byte("OOM ")) {
+		c.countPath("pipeline/out-of-memory")
+		return
+	}
 	switch routing.ClassifyError(text) {
 	case routing.Final:
 		c.failCheck(sim.CheckConnectionOrder, "%s got the error %q for %s", c.name, text, request.key.name)

@@ -19,6 +19,7 @@ const (
 	CheckAccess   sim.Check = "access"
 	CheckCoverage sim.Check = "coverage"
 	CheckCut      sim.Check = "cut"
+	CheckHealing  sim.Check = "healing"
 )
 
 // healingTimeout bounds each wait after the end of the faults. It covers TCP's backoff, the longest promises, and two elections.
@@ -52,6 +53,7 @@ type run struct {
 	firstConfiguration map[string][]byte
 
 	faults
+	losses
 	workloads
 	access
 	copies
@@ -62,7 +64,7 @@ type run struct {
 func runSeed(seed uint64, focus []string, program func(), isTraced bool) sim.Result {
 	r := &run{seed: seed, program: program, isTraced: isTraced, random: generator{rand.New(rand.NewPCG(seed, 1))}, events: make(chan *simkernel.Process)}
 	r.settings, r.result.Paths = drawSettings(r.random, focus), map[sim.Path]int{}
-	r.focus, r.weightFactors = focus, map[string]int{}
+	r.focus, r.weightFactors, r.restoreFunctions = focus, map[string]int{}, map[*machine]func(){}
 	r.kernel = simkernel.NewKernel(simkernel.Options{
 		Seed: seed, Program: program, LinkLatency: r.settings.LinkLatency, DiskLatency: r.settings.DiskLatency, OnOutput: r.handleOutput, OnExit: r.checkExit,
 	})
@@ -82,7 +84,7 @@ func (r *run) runPhases() {
 	r.startArchiver()
 
 	var commands sync.WaitGroup
-	if runScenario := findScenario(r.focus); runScenario != nil {
+	if runScenario := findScenario(r.focus).script; runScenario != nil {
 		runScenario(r)
 	} else {
 		ctx, cancel := context.WithTimeout(context.Background(), r.settings.FaultDuration)
@@ -90,12 +92,24 @@ func (r *run) runPhases() {
 		for range operatorCount {
 			commands.Go(func() { r.runCommands(ctx) })
 		}
+		if r.settings.LosesMachines {
+			r.hasErasedDisk = r.settings.ReplicaCount < 5 // With a lost machine, that would be a majority.
+			commands.Go(func() { r.loseMachines(ctx) })
+		}
 		r.injectFaults(ctx)
 	}
 
 	r.writeTrace("all faults end")
 	r.healFaults()
 	r.checkResumption()
+	if r.settings.HasShortReplaceAfter {
+		commands.Wait()
+		r.checkReplacements()
+		r.checkVoterCounts()
+	}
+	if r.settings.LosesMachines {
+		r.checkSpread(r.random.drawBool(0.5))
+	}
 	r.stopWorkloads()
 	commands.Wait()
 	r.checkConvergence()
@@ -165,6 +179,7 @@ func (r *run) handleOutput(p *simkernel.Process, output []byte) {
 		if _, fields, isLog := strings.Cut(line, " msg="); isLog {
 			line = fields
 			r.countPath("log/" + parseLogMessage(fields))
+			r.checkRepairLine(line)
 			select {
 			case r.events <- p:
 			default:

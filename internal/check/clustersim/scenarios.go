@@ -1,21 +1,40 @@
 package clustersim
 
-// scenarios replace the random faults and commands of a run that focuses on their name. Each is the regression test of
-// the record in journal/bugs with that name. The load and all checks are those of any run.
-var scenarios = map[string]func(*run){
-	"restart-waits-for-started-shard": restartWhileShardStarts,
+// scenario replaces the random faults and commands of a run that focuses on its name. The load and all checks are those of any run.
+type scenario struct {
+	script func(*run)
+	// adjustSettings may be nil.
+	adjustSettings func(*settings)
+}
+
+// A name in scenarios that has a record in journal/bugs is the regression test of that.
+var scenarios = map[string]scenario{
+	"restart-waits-for-started-shard": {script: restartWhileShardStarts},
+
+	"healing-replaces-and-spreads":      newHealingScenario(6, 2, 5, 3, replaceGroupLeaderAndSpread),
+	"healing-repairs-starting-shard":    newHealingScenario(3, 1, 3, 0, repairStartingShard),
+	"starting-shard-blocks-member-move": newHealingScenario(3, 1, 3, 0, moveMachineOfStartingShard),
+	"healing-loses-its-destination":     newHealingScenario(5, 2, 5, 0, loseDestinationOfRepair),
+	"healing-waits-for-room":            newHealingScenario(3, 1, 3, 0, waitForRoom),
+	"one-low-machine-stops-debits":      newHealingScenario(4, 2, 3, 0, repairLowMemory),
+	"low-majority-refuses-growth":       newHealingScenario(4, 2, 3, 0, refuseGrowthOfLowMajority),
+	"healing-ignores-reboot-and-drain":  newHealingScenario(4, 2, 3, 0, leaveRebootAndDrainAlone),
+	"healing-ignores-zone":              newHealingScenario(5, 2, 3, 4, leaveZoneAlone),
+	"healing-ignores-partition":         newHealingScenario(7, 3, 3, 0, leavePartitionAlone),
+	"healing-ignores-cut-link":          newHealingScenario(4, 2, 3, 0, leaveCutLinkAlone),
 }
 
 // ListScenarios returns the names of the scenarios.
 func ListScenarios() []string { return sortKeys(scenarios) }
 
-func findScenario(focus []string) func(*run) {
+// findScenario returns the zero value if focus names none.
+func findScenario(focus []string) scenario {
 	for _, name := range focus {
-		if scenarios[name] != nil {
-			return scenarios[name]
+		if found, isScenario := scenarios[name]; isScenario {
+			return found
 		}
 	}
-	return nil
+	return scenario{}
 }
 
 // beginPlan leaves the plan of a command running.

@@ -10,7 +10,9 @@ import (
 // settings are what a seed chooses before the run.
 type settings struct {
 	MachineCount, ShardCount, ReplicaCount int
-	Profile, ReadMode                      string
+	// ZoneCount is 0 for a cluster without zones.
+	ZoneCount         int
+	Profile, ReadMode string
 	// CPUCount 8 gives each gateway two event loops.
 	CPUCount                 int
 	LinkLatency, DiskLatency time.Duration
@@ -22,6 +24,8 @@ type settings struct {
 	HasApplicationGateway, HasScripts, HasArchiver bool
 	// HasSpareMachine adds a machine that the cluster file lacks.
 	HasSpareMachine bool
+	// LosesMachines adds faults that outlast replace_after, and machines that join. It needs HasShortReplaceAfter.
+	LosesMachines, HasShortReplaceAfter bool
 	// These add a phase after the convergence.
 	EndsWithLastingFault, EndsWithRecover, EndsWithRestore bool
 	// FaultDuration is the length of the phase with faults, and FaultInterval the mean time between two of them.
@@ -58,11 +62,30 @@ func drawSettings(random generator, focus []string) settings {
 	if random.drawBool(0.1) {
 		s.ReadMode = "quorum"
 	}
+	if slices.Contains(focus, "lose-machine") {
+		s.addMachineLosses(random)
+	}
+	if adjustSettings := findScenario(focus).adjustSettings; adjustSettings != nil {
+		adjustSettings(&s)
+	}
 	if s.Profile == "default" {
 		// An election takes ten times as long.
 		s.FaultDuration, s.FaultInterval, s.RequestInterval = 3*s.FaultDuration, 3*s.FaultInterval, 3*s.RequestInterval
 	}
 	return s
+}
+
+// addMachineLosses makes a run ten times as expensive, so no seed chooses it.
+func (s *settings) addMachineLosses(random generator) {
+	s.LosesMachines, s.HasShortReplaceAfter, s.UsesTLS = true, true, s.UsesTLS || random.drawBool(0.1)
+	s.MachineCount, s.ReplicaCount = drawElement(random, 3, 4, 5, 6), 3
+	if s.MachineCount >= 5 && random.drawBool(0.7) {
+		s.ReplicaCount = 5
+	}
+	if s.MachineCount == 6 {
+		s.ZoneCount = 3
+	}
+	s.FaultDuration, s.FaultInterval, s.RequestInterval = 4*replaceAfter, 5*s.FaultInterval, 20*s.RequestInterval
 }
 
 // generator is shared by all processes of the test, which never run at the same time.

@@ -125,7 +125,7 @@ func (p *Process) handlePathCall(c *call) (uintptr, syscall.Errno) {
 		return uintptr(copy(getBytes(a[0], a[1]), "/\x00")), 0
 	case unix.SYS_STATFS:
 		const blockCount = 1 << 28
-		*getPointer[unix.Statfs_t](a[1]) = unix.Statfs_t{Type: unix.EXT4_SUPER_MAGIC, Bsize: pageSize, Blocks: blockCount, Bfree: blockCount, Bavail: blockCount}
+		*getPointer[unix.Statfs_t](a[1]) = unix.Statfs_t{Type: unix.EXT4_SUPER_MAGIC, Bsize: pageSize, Frsize: pageSize, Blocks: blockCount, Bfree: blockCount, Bavail: blockCount}
 		_, errno := p.findExistingEntry(currentDirectory, a[0])
 		return 0, errno
 	case unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_UTIMENSAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_FCHMODAT, unix.SYS_READLINKAT,

@@ -15,7 +15,6 @@ const (
 
 // MachineReport is a supervisor's heartbeat. A machine without nodes may have no port that responds.
 type MachineReport struct {
-	// Machine is empty for the supervisor of leasekv local, which runs all machines.
 	Machine string `json:"machine"`
 	// Revision is that of the stored document. It stays behind while the disk is full or stalled.
 	Revision configuration.Revision `json:"revision"`

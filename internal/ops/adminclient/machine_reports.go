@@ -25,14 +25,8 @@ func (c *Client) CollectMachineReports(ctx context.Context) map[string]adminapi.
 	reports := map[string]adminapi.MachineReport{}
 	for _, node := range group.cluster.Nodes {
 		for _, report := range responses[node].MachineReports {
-			names := []string{report.Machine}
-			if report.Machine == "" {
-				names = c.cluster.GetMachineNames()
-			}
-			for _, name := range names {
-				if known, found := reports[name]; !found || report.Age < known.Age {
-					reports[name] = report
-				}
+			if known, found := reports[report.Machine]; !found || report.Age < known.Age {
+				reports[report.Machine] = report
 			}
 		}
 	}

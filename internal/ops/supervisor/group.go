@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/healer"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
@@ -99,6 +100,10 @@ func (s *nodeSet) updateReconciler(ctx context.Context, machineName string) erro
 	s.reconciler = &runningReconciler{machineName, document.GetGroupID(), store, stop}
 	s.group.Go(func() error {
 		(&reconciler.Reconciler{Store: store, Executors: executors, Logger: s.Logger}).RunPlans(ctx)
+		return nil
+	})
+	s.group.Go(func() error {
+		healer.HealCluster(ctx, store, s.Logger)
 		return nil
 	})
 	s.group.Go(func() error {

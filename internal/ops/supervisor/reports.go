@@ -24,27 +24,54 @@ func (s *supervisor) sendReports(ctx context.Context) {
 			continue
 		}
 		report := adminapi.MachineReport{
-			Machine: s.machineName, Revision: document.Revision, SpareMemoryBytes: math.MaxInt64,
-			HasObsoleteDirectories: !s.deleteObsoleteDirectories(document),
-			AvailableDiskBytes:     int64(adminapi.ReadDiskSpace(string(s.Directory)).AvailableBytes),
+			Revision: document.Revision, SpareMemoryBytes: math.MaxInt64, AvailableDiskBytes: int64(adminapi.ReadDiskSpace(string(s.Directory)).AvailableBytes),
 		}
 		limits, _ := reader.ReadLimits() // The nodes report the error.
 		for _, limit := range limits {
 			report.SpareMemoryBytes = min(report.SpareMemoryBytes, replica.MemoryLimit(limit).ComputeSpareSize())
 		}
-		group := document.BuildGroup(s.cluster.Load())
-		sendContext, cancel := context.WithTimeout(ctx, adminapi.MachineReportInterval)
-		_ = s.client.WithCluster(group).SendMachineReport(sendContext, group.Nodes[index%len(group.Nodes)], report) // The next one goes to another node.
-		cancel()
+		cluster, names := s.cluster.Load(), []string{s.machineName}
+		if s.machineName == "" {
+			names = slices.DeleteFunc(cluster.GetMachineNames(), func(name string) bool { return s.EnableFaults && s.Directory.isMachineHeld(name) })
+		}
+		group := document.BuildGroup(cluster)
+		for _, name := range names {
+			report.Machine, report.HasObsoleteDirectories = name, !s.deleteObsoleteDirectories(document, name)
+			sendContext, cancel := context.WithTimeout(ctx, adminapi.MachineReportInterval)
+			err := s.client.WithCluster(group).SendMachineReport(sendContext, group.Nodes[index%len(group.Nodes)], report)
+			if cancel(); err != nil {
+				break // The next reports go to another node.
+			}
+		}
 	}
 }
 
-// deleteObsoleteDirectories reports whether none of those that document lists for the machine is left.
-func (s *supervisor) deleteObsoleteDirectories(document *configuration.Document) (isComplete bool) {
+func (d Directory) getMachineHoldFile(name string) string {
+	return d.joinPath(holdDirectoryName, "machine-"+name)
+}
+
+// HoldMachine stops the reports of a machine of RunLocal until ReleaseMachine, as if its supervisor were down. It needs faults enabled.
+func (d Directory) HoldMachine(name string) error {
+	return os.WriteFile(d.getMachineHoldFile(name), nil, fileMode)
+}
+
+// ReleaseMachine ends the effect of HoldMachine, if any.
+func (d Directory) ReleaseMachine(name string) error { return os.RemoveAll(d.getMachineHoldFile(name)) }
+
+func (d Directory) isMachineHeld(name string) bool {
+	_, err := os.Lstat(d.getMachineHoldFile(name))
+	return err == nil
+}
+
+// deleteObsoleteDirectories reports whether none of those that document lists for the named machine is left.
+func (s *supervisor) deleteObsoleteDirectories(document *configuration.Document, machineName string) (isComplete bool) {
 	isComplete = true
 	for _, node := range document.Healing.ObsoleteNodes {
+		if node.Machine != machineName {
+			continue
+		}
 		path := s.Directory.GetNodeDirectory(node.ID)
-		if _, err := os.Lstat(path); err != nil || s.machineName != "" && s.machineName != node.Machine {
+		if _, err := os.Lstat(path); err != nil {
 			continue
 		}
 		if s.hasProcess(node.ID) || slices.ContainsFunc(s.cluster.Load().Nodes, func(member topology.Node) bool { return member.ID == node.ID }) {
