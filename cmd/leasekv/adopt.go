@@ -45,8 +45,10 @@ Every machine must run leasekv machine of this release. Running adopt again resu
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), describeGroup(store.GetClient().GetDocument()))
-			if err := reassignAdoptedSlots(ctx, command.OutOrStdout(), store); err != nil {
-				return err
+			if store.GetClient().GetDocument().FindSlotPlan() == nil {
+				if err := (recoverCommand{output: command.OutOrStdout(), isForced: true}).repairSlots(ctx, store.GetClient()); err != nil {
+					return err
+				}
 			}
 			if client, err = location.loadClient(); err != nil {
 				return err

@@ -86,90 +86,83 @@ type recoverCommand struct {
 
 // recoverCluster handles the configuration group first. Only an empty start and the ownership of slots depend on it, because a log names its own members.
 func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.Client) error {
-	store, groupErr := adminclient.NewDocumentStore(client)
-	if groupErr != nil {
-		_, err := r.recoverShards(ctx, client, nil, nil)
-		if err = cmp.Or(err, r.checkSlotsWithoutGroup(ctx, client)); err != nil { // The check also runs if only some shards have been recovered.
+	var groupErr error
+	store, _ := adminclient.NewDocumentStore(client) // It fails only without a document.
+	if store != nil {
+		if err := r.findDocumentOfResize(ctx, store); err != nil {
 			return err
 		}
-		return r.confirmSlotsWithoutGroup(ctx, client)
+		if len(r.shards) == 0 || r.options.StartsEmpty || store.GetClient().GetDocument().LastMoveID > 0 {
+			store, groupErr = r.recoverGroup(ctx, store)
+		}
+		if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied) || errors.Is(groupErr, reconciler.ErrUsersUnknown) ||
+			errors.Is(groupErr, errOutdatedAddresses)) {
+			return groupErr
+		}
+		client = store.GetClient()
 	}
-	if err := r.findDocumentOfResize(ctx, store); err != nil {
+	plans, planClient, err := r.planRecovery(ctx, client)
+	if err != nil {
 		return err
 	}
-	hasSlotTables := reshard.HasSlotTables(ctx, store.GetClient())
-	if len(r.shards) == 0 || r.options.StartsEmpty || hasSlotTables {
-		store, groupErr = r.recoverGroup(ctx, store)
-	}
-	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied) || errors.Is(groupErr, reconciler.ErrUsersUnknown) ||
-		errors.Is(groupErr, errOutdatedAddresses)) {
-		return groupErr
-	}
-	wasNeeded, err := r.recoverShards(ctx, store.GetClient(), store, groupErr)
-	if r.isForced && groupErr == nil && store.ConfirmDocument(ctx) == nil {
-		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
-	}
-	// Only the followers of other shards may have had slot tables before the new epochs.
-	hasSlotTables = hasSlotTables || wasNeeded && r.isForced && reshard.HasSlotTables(ctx, store.GetClient())
-	if hasSlotTables && wasNeeded && r.isForced {
-		// The reassignment may fail, and the document may be one from before the moves.
-		if _, tableErr := reshard.FindShardsWithoutTable(ctx, store.GetClient(), true); tableErr != nil {
-			return errors.Join(err, tableErr)
+	if store == nil { // The nodes on which the plans rest may have started after this command.
+		if discovered, _ := client.DiscoverClient(ctx); discovered.GetDocument() != nil {
+			return r.recoverCluster(ctx, discovered)
 		}
 	}
-	if !hasSlotTables && !wasNeeded && err == nil { // The shards of an interrupted run may have no leader yet.
-		hasSlotTables, err = reshard.HasNodeWithSlotTable(ctx, store.GetClient())
+	var hasNewEpoch bool
+	if len(plans) == 0 {
+		fmt.Fprintln(r.output, "no shard needs recovery: each has an intact majority that responds")
+		err = groupErr
+	} else {
+		if groupErr != nil {
+			fmt.Fprintf(r.output, "%v.\n\n", groupErr)
+		}
+		if hasNewEpoch, err = runRecovery(ctx, r.output, planClient, plans, r.isForced); !r.isForced {
+			return err
+		}
 	}
-	switch {
-	case !hasSlotTables && store.GetClient().GetDocument().LastMoveID == 0:
-	case err == nil:
-		return r.recoverSlots(ctx, store, wasNeeded)
-	case wasNeeded && r.isForced:
-		fmt.Fprintln(r.output, "A shard with a new epoch serves no slot until every shard has a leader, and recover or restore has reassigned the slots.")
+	if r.isForced && store != nil && groupErr == nil && store.ConfirmDocument(ctx) == nil {
+		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
+		client, planClient = store.GetClient(), store.GetClient()
 	}
-	return err
+	if !hasNewEpoch {
+		return errors.Join(err, r.repairSlots(ctx, client))
+	}
+	options := reshard.ReassignmentOptions{StartsEmpty: r.options.StartsEmpty}
+	for _, plan := range plans {
+		options.RemovedMachines = append(options.RemovedMachines, plan.ListRemovedMachines()...)
+	}
+	client, _ = planClient.DiscoverClient(ctx) // A recovery may have changed the members.
+	return errors.Join(err, reassignSlots(ctx, r.output, client, options))
 }
 
-// recoverShards fails with groupErr only if no shard needs recovery. store is nil without a configuration group.
-func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, store *adminclient.DocumentStore, groupErr error) (wasNeeded bool, err error) {
-	initialClient, reported := client, client.GetCluster()
+// planRecovery returns the plans of the shards that need recovery, and the client with which to execute them.
+func (r recoverCommand) planRecovery(ctx context.Context, client *adminclient.Client) ([]backup.RecoveryPlan, *adminclient.Client, error) {
+	reported := client.GetCluster()
 	if client = client.WithPeerLayouts(ctx); r.options.StartsEmpty {
 		client = backup.AwaitPeerLayouts(ctx, client)
 	}
 	plans, err := backup.PlanRecovery(ctx, client, r.configured, r.shards, r.options)
-	if err == nil && store == nil { // The nodes on which the plans rest may have started after this command.
-		if discovered, _ := initialClient.DiscoverClient(ctx); discovered.GetDocument() != nil {
-			return false, r.recoverCluster(ctx, discovered)
-		}
-	}
 	if err == nil && r.isForced {
 		plans, err = backup.StartMissingVoters(ctx, client, r.configured, reported, plans)
 	}
-	if err != nil {
-		return false, err
+	plans = slices.DeleteFunc(plans, func(plan backup.RecoveryPlan) bool { return !plan.IsNeeded })
+	for index, plan := range plans {
+		plans[index].DisabledSlots = reshard.ListSlotsWithoutTable(client.GetCluster(), plan.Shard, plan.Seed.Inventory.Status)
 	}
-	if plans = slices.DeleteFunc(plans, func(plan backup.RecoveryPlan) bool { return !plan.IsNeeded }); len(plans) == 0 {
-		fmt.Fprintln(r.output, "no shard needs recovery: each has an intact majority that responds")
-		return false, groupErr
-	}
-	if groupErr != nil {
-		fmt.Fprintf(r.output, "%v.\n\n", groupErr)
-	}
-	if client, err = r.checkMissedMoves(ctx, client, store, plans); err != nil {
-		return true, err
-	}
-	return true, runRecovery(ctx, r.output, client, plans, r.isForced)
+	return plans, client, err
 }
 
-func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Client, plans []backup.RecoveryPlan, isForced bool) error {
+func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Client, plans []backup.RecoveryPlan, isForced bool) (hasNewEpoch bool, err error) {
 	for index := range plans {
 		if err := printRecoveryPlan(output, &plans[index]); err != nil {
-			return err
+			return false, err
 		}
 	}
 	// Without an executable plan, the obstacles are the result.
 	if !isForced && slices.ContainsFunc(plans, func(plan backup.RecoveryPlan) bool { return plan.Obstacle == nil }) {
-		return fmt.Errorf("recovery is needed for %d of the shards; nothing was modified: add --force to proceed", len(plans))
+		return false, fmt.Errorf("recovery is needed for %d of the shards; nothing was modified: add --force to proceed", len(plans))
 	}
 	failures := make([]error, len(plans))
 	var group sync.WaitGroup
@@ -181,7 +174,7 @@ func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Clie
 		})
 	}
 	group.Wait()
-	return errors.Join(failures...)
+	return slices.Contains(failures, nil), errors.Join(failures...)
 }
 
 func executeRecoveryPlan(ctx context.Context, output io.Writer, client *adminclient.Client, plan *backup.RecoveryPlan) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -70,9 +71,9 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			}
 			startTime := time.Now()
 			restoreOptions := backup.RestoreOptions{Options: options, Settings: restored.settings, ConfigureCluster: restored.configureCluster}
-			if err = source.RestoreShards(ctx, restoreOptions, shards); err == nil && source.NeedsReassignment {
-				store, _ := adminclient.NewDocumentStore(options.Client) // Only a cluster with a document has slot tables.
-				err = reassignSlots(ctx, command.OutOrStdout(), store, false)
+			if err = source.RestoreShards(ctx, restoreOptions, shards); source.NeedsReassignment {
+				client, _ := options.Client.WithIncarnation(0).DiscoverClient(ctx) // The restore may have started the configuration group.
+				err = errors.Join(err, reassignSlots(ctx, command.OutOrStdout(), client, reshard.ReassignmentOptions{}))
 			}
 			if err == nil && len(source.OutdatedSlots) > 0 {
 				return fmt.Errorf("the shards are restored, but not the slots %v: they had moved before the backup, and their former shards serve them from logs "+

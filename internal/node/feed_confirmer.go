@@ -18,7 +18,7 @@ const (
 
 // FeedClient is implemented by adminclient.Client.
 type FeedClient interface {
-	ConfirmFeeds(ctx context.Context, view *topology.Cluster, document *configuration.Document, ownShard int) (*configuration.Document, error)
+	ConfirmFeeds(ctx context.Context, view *topology.Cluster, document *configuration.Document) (*configuration.Document, error)
 	CloseIdleConnections()
 }
 
@@ -80,7 +80,7 @@ func (f *feedConfirmer) updateDocument() error {
 	defer f.idleTimer.Reset(feedClientIdleTimeout)
 	ctx, cancel := context.WithTimeout(context.Background(), feedConfirmationTimeout)
 	defer cancel()
-	confirmed, err := f.client.ConfirmFeeds(ctx, view, f.document, n.self.Shard)
+	confirmed, err := f.client.ConfirmFeeds(ctx, view, f.document)
 	if err != nil || confirmed == f.document {
 		return err
 	}

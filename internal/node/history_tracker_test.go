@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -54,6 +55,12 @@ func (c *testCluster) startEpoch(shard int, epoch raft.Epoch, history raft.Histo
 	}
 	require.NoError(c.t, c.admin.StartEpoch(c.ctx, members[0], start))
 	c.waitForLeader(members...)
+}
+
+// reassignSlots finishes a recover of the shard of members.
+func (c *testCluster) reassignSlots(members []topology.Node) {
+	c.waitForLeader(members...)
+	c.waitUntil("the slots are reassigned", func() bool { return reshard.ReassignSlots(c.ctx, c.admin, reshard.ReassignmentOptions{}) == nil })
 }
 
 // createHistory starts all nodes in a new directory, which it returns. The key "b" of shard 0 has that path as its value.
@@ -117,6 +124,7 @@ func TestMachineRecordSuspendsAShardThatHearsNoCurrentNode(t *testing.T) {
 			c.restartNodes(earlier, false, members...)
 			c.startEpoch(0, 2, test.earlier)
 			c.restartNodes(earlier, false, members...)
+			c.reassignSlots(members)
 			c.findServingNode(members, earlier, "GET", "b")
 		})
 	}
@@ -195,6 +203,7 @@ func TestAnotherShardSuspendsARevertedShardWithoutAnOriginUntilRecover(t *testin
 	c.restartNodes(directory, true, c.topology.Nodes...)
 	c.waitForSuspension("has had a leader in epoch 7", members...)
 	c.startEpoch(0, 8, history)
+	c.reassignSlots(members)
 	c.findServingNode(members, directory, "GET", "b")
 }
 

@@ -26,6 +26,8 @@ type slotTracker struct {
 
 	status    kv.SlotStatus
 	tableHash uint64
+	// isCreatingTable is true while this node's kv.OpCreateSlotTable is in flight.
+	isCreatingTable bool
 	// released stands in for the claim of the target of the shard's last release, which reaches the gossip later.
 	released slot.Claim
 	// completedTerm is the last in which this node has led while released was not finished.
@@ -54,6 +56,9 @@ func (t *slotTracker) processChanges() time.Duration {
 		t.readTable()
 		areRunsChanged = !slices.Equal(t.status.Runs, previous.Runs) || t.status.Move.ID != previous.Move.ID || t.status.Move.Phase != previous.Move.Phase
 	}
+	if len(t.status.Runs) == 0 && !t.isCreatingTable {
+		t.createTable()
+	}
 	if t.status.Move.Phase == kv.PhaseReleased {
 		if route := n.replica.GetRoute(); route.Leader == n.self.ID && route.Term != t.completedTerm {
 			t.completedTerm = route.Term
@@ -67,6 +72,24 @@ func (t *slotTracker) processChanges() time.Duration {
 	return t.gossip.Process()
 }
 
+// createTable gives the shard its initial slot table, if this node leads. The node serves no slots without a table once it knows
+// of a move, and a plan or a reassignment then creates one.
+func (t *slotTracker) createTable() {
+	n := t.node
+	if n.isGroupNode() || n.replica.GetState().GetFeatureVersion() < kv.SlotTableVersion || n.replica.GetRoute().Leader != n.self.ID {
+		return
+	}
+	if slots := n.server.ListServedSlots(); len(slots) > 0 {
+		t.isCreatingTable = n.replica.ProposeCommand(kv.AppendCreateSlotTable(nil, slots), t) == nil
+	}
+}
+
+// PrepareApply implements replica.WriteWaiter.
+func (*slotTracker) PrepareApply() {}
+
+// CompleteWrite implements replica.WriteWaiter.
+func (t *slotTracker) CompleteWrite(*kv.Result, error) { t.isCreatingTable = false }
+
 func (t *slotTracker) readTable() {
 	self, state := t.node.self, t.node.replica.GetState()
 	status := state.GetSlotStatus()
@@ -79,7 +102,7 @@ func (t *slotTracker) readTable() {
 		t.released = slot.Claim{Shard: move.Target.Shard, Version: uint64(move.ID), Slots: move.Slots}
 	}
 	// A disabled table would replace no hint, but could precede the one with the same version that has the slots.
-	if claim := status.BuildClaim(self.Shard); len(claim.Slots) > 0 {
+	if claim := status.BuildClaim(self.Shard); len(claim.Slots) > 0 && claim.Version > 0 {
 		t.gossip.PublishHint(self.Shard, hints.Hint{Leader: self.ID, Version: hints.Version(claim.Version), Data: string(slot.AppendSet(nil, claim.Slots))})
 	}
 }

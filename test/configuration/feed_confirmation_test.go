@@ -18,7 +18,7 @@ func TestRetiredFeedNeedsTheGroupOrTheShards(t *testing.T) {
 	c.requireSuccess("shard", "resize", "1", "--retire-after=0s")
 	current := c.openStore().GetClient()
 	confirmFeeds := func(client *adminclient.Client) (feedCount int, err error) {
-		document, err := client.ConfirmFeeds(testcluster.NewContext(t), client.GetCluster(), client.GetDocument(), 0)
+		document, err := client.ConfirmFeeds(testcluster.NewContext(t), client.GetCluster(), client.GetDocument())
 		if err != nil {
 			return 0, err
 		}
@@ -49,7 +49,7 @@ func TestRetiredFeedNeedsTheGroupOrTheShards(t *testing.T) {
 	outdated := *initial.GetDocument()
 	outdated.Revision = current.GetDocument().Revision
 	testcluster.WaitForValue(t, "refuted", func() string {
-		_, err := initial.ConfirmFeeds(testcluster.NewContext(t), initial.GetCluster(), &outdated, 0)
+		_, err := initial.ConfirmFeeds(testcluster.NewContext(t), initial.GetCluster(), &outdated)
 		require.Error(t, err)
 		if strings.Contains(err.Error(), "shard 0 has begun move") {
 			return "refuted"

@@ -35,7 +35,7 @@ func TestKnownIssueRecoverNeedsTheMachinesOfALostShardAlthoughNoSlotHasMoved(t *
 	m.waitForOutput(`\(m4, m5, m6\) may know of a slot move .*: start them, on empty directories`, command...)
 
 	m.startMachines(secondMachines...)
-	m.waitForOutput("shard 0 serves in epoch", command...)
+	m.waitForOutput("reassigned the slots", command...)
 	m.requireSuccess("restore", "--shard=1", "--input", m.getPath("backup"))
 	m.gatewayAddress = m.getGatewayAddress("m1")
 	m.requireValue(keptKey, "1")

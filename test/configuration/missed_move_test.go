@@ -121,8 +121,9 @@ func TestEveryRecoveryServesTheNewestCopyOfAMovedSlot(t *testing.T) {
 			m.startAllMachines()
 			m.waitForRecoveryPlan()
 			m.requireValue(otherKey, "2")
-			require.Contains(m.t, m.requireFailure("recover", "--force"), "shard 0 has its data, but serves no slot")
-			require.Contains(m.t, m.requireSuccess("adopt"), "reassigned the slots")
+			require.Contains(m.t, m.requireSuccess("recover", "--force"), "reassigned the slots")
+			m.requireValue(movedKey, "2")
+			m.requireSuccess("adopt")
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -155,7 +156,7 @@ func TestRestoreNamesTheSlotsWhoseMoveOnlyTheBackupRecords(t *testing.T) {
 	m.requireValue(otherKey, "2")
 }
 
-func TestServingShardProvesThatNoSlotHasMoved(t *testing.T) {
+func TestRecoverNeedsNeitherTheGroupNorASilentMinorityIfNoOwnerChanges(t *testing.T) {
 	m := startSixMachines(t)
 	m.stopMachines("m6")
 	m.removePath("", "m2", "m3")
@@ -164,6 +165,27 @@ func TestServingShardProvesThatNoSlotHasMoved(t *testing.T) {
 	m.requireValue(otherKey, "1")
 	require.Contains(t, m.requireSuccess("recover", "--force", "--shard=0"), "shard 0 serves in epoch")
 	m.requireValue(movedKey, "1")
+}
+
+// The shards have moved slots before, and shard 1 has no running machine.
+func TestRecoverOmitsAShardThatItDoesNotConcern(t *testing.T) {
+	m := startSixMachines(t)
+	m.requireSuccess("shard", "move", "--slots=4500", "--to=1")
+	m.setKeys("2")
+	m.stopUpToDateFirstMachine()
+	m.stopMachines(secondMachines...)
+	m.removeShardNodes("m2", "m3")
+	m.startMachines(firstMachines...)
+	m.waitForRecoveryPlan()
+	m.waitForGroupLeader()
+	require.Contains(t, m.requireSuccess("recover", "--force", "--shard=0"), "reassigned the slots")
+	m.gatewayAddress = m.getGatewayAddress("m1")
+	m.requireValue(movedKey, "2")
+
+	m.startMachines(secondMachines...)
+	m.requireValue(otherKey, "2")
+	m.waitForOutput("moved slots", "shard", "move", "--slots", movedSlots, "--to=1")
+	m.requireValue(movedKey, "2")
 }
 
 // TestRemovalOfUnreachableMembersDoesNotGiveUpAnotherShard also recovers the group without the machines that know of the move.
@@ -242,13 +264,12 @@ func TestRecoveryWithoutADocumentServesNoSlotDuringAPartition(t *testing.T) {
 	m.requireSuccess("fault", "isolate", "--machine=m4,m5,m6")
 	m.startMachines(firstMachines...)
 	m.waitForRecoveryPlan()
-	testcluster.RequireSubstrings(t, m.requireFailure("recover", "--force", "--shard=0"), "shard 0 serves in epoch", "serves no slot")
+	testcluster.RequireSubstrings(t, m.requireFailure("recover", "--force", "--shard=0"), "shard 0 serves in epoch", "serves nothing until the slots are reassigned")
 	m.requireMovedKeyRefused()
 
 	m.stopMachines(secondMachines...)
 	m.startMachines(secondMachines...)
-	m.waitForOutput("shard 1 serves in epoch", "recover", "--force")
-	require.Contains(t, m.requireSuccess("adopt"), "reassigned the slots")
+	m.waitForOutput("(?s)shard 1 serves in epoch.*reassigned the slots", "recover", "--force")
 	m.requireValue(movedKey, "2")
 	m.requireValue(keptKey, "1")
 }

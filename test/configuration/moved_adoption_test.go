@@ -25,9 +25,9 @@ func TestRecoveriesOfAResizedClusterThatHasLostItsConfiguration(t *testing.T) {
 	c.startMachines(firstMachines...)
 
 	c.waitForOutput("recovery is needed for 1 of the shards", "recover")
-	require.Contains(t, c.requireFailure("recover", "--force"), "shard 3 has its data, but serves no slot")
-	require.Contains(t, c.requireFailure("status"), "serves no slot until a reassignment")
-	require.Contains(t, c.requireSuccess("adopt"), "reassigned the slots")
+	require.Contains(t, c.requireSuccess("recover", "--force"), "reassigned the slots")
+	c.requireCards(selectValue("", "", "1"))
+	c.requireSuccess("adopt")
 	c.requireCards(selectValue("", "", "1"))
 	c.requireSuccess("status")
 

@@ -69,15 +69,14 @@ func TestRepeatedRecoverReassignsTheSlotsOfAnEpochWithoutLeader(t *testing.T) {
 	require.Contains(t, c.requireFailure("restore", "--shard=0", "--input", c.getPath("backup")), "run leasekv recover --force")
 }
 
-func TestRepeatedRecoverWithoutGroupReportsAnEpochWithoutLeader(t *testing.T) {
+func TestRepeatedRecoverWithoutGroupReassignsTheSlotsOfAnEpochWithoutLeader(t *testing.T) {
 	c := startMovedCluster(t)
 	c.removePath("configuration", firstMachines...)
 	c.startMachines(firstMachines...)
 	c.removeNodes(0, 2)
 	c.waitForOutput("recovery is needed for 1 of the shards", "recover")
 	waitForEpoch := c.startEpochWithoutReassignment(0)
-	require.Contains(t, c.requireFailure("recover", "--force"), "shard 0 has its data, but serves no slot")
+	require.Contains(t, c.requireSuccess("recover", "--force"), "reassigned the slots")
 	require.NoError(t, waitForEpoch())
-	require.Contains(t, c.requireSuccess("adopt"), "reassigned the slots")
 	c.requireCards(selectValue("", "", "1"))
 }

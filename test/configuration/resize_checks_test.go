@@ -32,9 +32,9 @@ func TestNewShardTakesOverARunningDrain(t *testing.T) {
 	}
 }
 
-// Only the table of shard 1 shows a move, as after an adoption by release 0.4.0.
+// The nodes run release 0.5.0, and only the table of shard 1 shows a move.
 func TestMoveIsRefusedBesideAShardThatLacksItsSlotTable(t *testing.T) {
-	c := startCluster(t)
+	c, _ := startReleasedCluster(t)
 	store := c.openStore()
 	link := store.GetClient().ConnectShard(testcluster.NewContext(t), 1)
 	for _, step := range []kv.MoveStep{

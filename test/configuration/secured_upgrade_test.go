@@ -55,7 +55,9 @@ func TestRollingUpgradeKeepsTheUsersInEffect(t *testing.T) {
 	}
 	runReleased("user", "remove", "offline", "--offline")
 	c.copyFile("operator/security/users.toml", "first/security/users.toml")
-	c.waitForReply("WRONGPASS", addresses[1], "offline", "PING")
+	for _, node := range c.getClient().GetCluster().Nodes { // restart asks a random one of each machine.
+		c.waitForReply("WRONGPASS", node.GetClientAddress(), "offline", "PING")
+	}
 	require.NoError(t, os.Remove(c.getPath("operator/security/authority.pem")))
 	c.installBinary("m1", testcluster.GetBinary(t))
 	require.Contains(t, c.requireFailure("restart", "m1"), "leasekv user set-role")

@@ -167,7 +167,7 @@ func (s *NodeServer) getFeedExecution() *session.Command {
 			status := feedStatus{epochKey: s.replica.ComputeEpochKey()}
 			if hasStatusOption(r.Arguments) {
 				s.replica.RefreshTimestamp()
-				status.timestamp, status.servedSlots, status.hasMoved = state.GetTimestamp(), s.ListServedSlots(), state.HasSlotTable() || s.sessions.RequiresSlotTable
+				status.timestamp, status.servedSlots, status.hasMoved = state.GetTimestamp(), s.ListServedSlots(), s.mayHaveMovedSlots()
 			}
 			return appendFeedPage(output, kv.FeedStream{State: state, RetiredEnd: s.feed.retiredEnd}, status, r)
 		}}

@@ -18,14 +18,13 @@ func (s *NodeServer) newReportingReads() map[string]*session.Command {
 	}
 }
 
-// addSlotReport states the slots that the reply covers, for routing.SplitSlotReport. A shard without a slot table
+// addSlotReport states the slots that the reply covers, for routing.SplitSlotReport. A shard with its initial slots
 // also states them, because the client's slot map may precede a restore into another number of shards.
 func (s *NodeServer) addSlotReport(read readFunc) readFunc {
 	return func(output []byte, state *kv.State, r *session.Request) []byte {
-		label, slots, start := routing.InitialSlotsLabel, s.slots, len(output)
-		if state.HasSlotTable() {
-			status := state.GetSlotStatus()
-			label, slots = routing.SlotTableLabel, status.ListSlots(kv.SlotServed)
+		label, slots, start := routing.InitialSlotsLabel, s.ListServedSlots(), len(output)
+		if s.mayHaveMovedSlots() {
+			label = routing.SlotTableLabel
 		}
 		output = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(output, 3), label), slots.String())
 		replyStart := len(output)
@@ -34,6 +33,11 @@ func (s *NodeServer) addSlotReport(read readFunc) readFunc {
 		}
 		return output
 	}
+}
+
+// mayHaveMovedSlots is false if no slot has ever reached or left the shard, and the node knows of no other move.
+func (s *NodeServer) mayHaveMovedSlots() bool {
+	return !s.replica.GetState().HasInitialSlots() || s.sessions.RequiresSlotTable
 }
 
 // ListServedSlots returns the slots whose records in the replica's state are current.

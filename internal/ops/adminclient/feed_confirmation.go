@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 
 // ConfirmFeeds returns document or a newer one. No shard that the result omits, or lists as starting, had a record at the time of the call
 // beyond its FeedEnds. The proof is a read of the configuration group or, without that, of the shards' slot tables. ctx must have a deadline.
-func (c *Client) ConfirmFeeds(ctx context.Context, view *topology.Cluster, document *configuration.Document, ownShard int) (*configuration.Document, error) {
+func (c *Client) ConfirmFeeds(ctx context.Context, view *topology.Cluster, document *configuration.Document) (*configuration.Document, error) {
 	client, err := c.WithCluster(view).WithDocument(document)
 	if err != nil {
 		return nil, err
@@ -38,9 +37,6 @@ func (c *Client) ConfirmFeeds(ctx context.Context, view *topology.Cluster, docum
 		// All nodes share the group's admin connections. If each refused node queried all shards instead, they would overload those too.
 		func(ctx context.Context) error { return retryWhileUnavailable(ctx, store.ConfirmDocument) },
 		func(ctx context.Context) error { return store.GetClient().confirmNoLaterMove(ctx) },
-	}
-	if document.LastMoveID == 0 { // This spares the admin connections of the group, which all nodes share.
-		proofs = slices.Insert(proofs, 0, func(ctx context.Context) error { return client.confirmNoSlotTable(ctx, ownShard) })
 	}
 	lastDelay := min(max(time.Duration(len(client.cluster.Nodes))*hedgeDelayPerNode, hedgeDelay), maxHedgeDelay)
 	if err := runUntilFirstSuccess(ctx, proofs, lastDelay); err != nil {
@@ -88,22 +84,10 @@ func runUntilFirstSuccess(ctx context.Context, attempts []func(context.Context) 
 	return errors.Join(failures...)
 }
 
-// confirmNoSlotTable proves that no move has begun, because every shard has a slot table before the first.
-func (c *Client) confirmNoSlotTable(ctx context.Context, shard int) error {
-	report, err := c.fetchConfirmedSlotReport(ctx, shard)
-	if err == nil && len(report.Runs) > 0 {
-		return fmt.Errorf("shard %d has a slot table", shard)
-	}
-	return err
-}
-
 // confirmNoLaterMove returns nil if no shard has begun a move that the client's document has not drawn. A new shard gets
-// its first record from such a move. As in confirmNoSlotTable, one shard without a table suffices.
+// its first record from such a move.
 // A new epoch can discard the log of a move, and its slots are then disabled or missing. The shards must therefore hold all slots.
 func (c *Client) confirmNoLaterMove(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hasNeverMoved atomic.Bool
 	heldSlots := make([]slot.Set, c.cluster.ShardCount)
 	err := runConcurrently(c.cluster.ShardCount, func(shard int) error {
 		if c.cluster.IsShardStarting(shard) {
@@ -113,9 +97,6 @@ func (c *Client) confirmNoLaterMove(ctx context.Context) error {
 		switch hasTable := len(report.Runs) > 0; {
 		case err != nil:
 			return err
-		case !hasTable && c.document.LastMoveID == 0:
-			hasNeverMoved.Store(true)
-			cancel()
 		case report.HighestID > max(c.document.LastMoveID, configuration.AdoptionID):
 			return fmt.Errorf("shard %d has begun move %d, but revision %v of the configuration ends at move %d", shard, report.HighestID, c.document.Revision, c.document.LastMoveID)
 		case !hasTable && c.document.LastMoveID > configuration.AdoptionID:
@@ -127,9 +108,6 @@ func (c *Client) confirmNoLaterMove(ctx context.Context) error {
 		}
 		return nil
 	})
-	if hasNeverMoved.Load() {
-		return nil
-	}
 	missing := slot.NewFullSet()
 	for _, slots := range heldSlots {
 		missing = missing.ComputeDifference(slots)

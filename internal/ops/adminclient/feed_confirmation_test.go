@@ -112,7 +112,7 @@ func TestBusyGroupConfirmsTheFeedsWithoutAQueryOfEveryNode(t *testing.T) {
 				client.pooled.Transport = transport
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
-				_, err = client.ConfirmFeeds(ctx, cluster, document, 0)
+				_, err = client.ConfirmFeeds(ctx, cluster, document)
 				require.NoError(t, err)
 				require.Equal(t, test.expectedQueryCount, transport.slotQueryCount.Load())
 			})

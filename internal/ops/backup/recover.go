@@ -202,9 +202,6 @@ func (p *RecoveryPlan) ListRemovedMachines() (names []string) {
 	return names
 }
 
-// MayLoseWrites reports whether the log of Seed may lack a committed entry.
-func (p *RecoveryPlan) MayLoseWrites() bool { return p.assessLoss(nil).isPossible() }
-
 // DescribeConsequences says what the plan keeps and what it may lose, one statement a line.
 func (p *RecoveryPlan) DescribeConsequences() []string {
 	seed := p.Seed.Inventory.Status

@@ -104,7 +104,6 @@ func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, sha
 	if err := b.selectRestoredSlots(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
-	b.NeedsReassignment = targets[shards[0]].needsSlotTable
 	options.Client = options.Client.WithIncarnation(targets[shards[0]].history.Origin)
 	client := options.Client
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
@@ -128,7 +127,8 @@ func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, sha
 	} else {
 		err = errors.Join(err, errIncomplete)
 	}
-	if len(writtenShards) > 0 {
+	// A written shard may have a new epoch too.
+	if b.NeedsReassignment = err == nil && targets[shards[0]].needsSlotTable || len(writtenShards) > 0; len(writtenShards) > 0 {
 		err = errors.Join(err, fmt.Errorf("shards %[1]s received writes while the restore began; they keep those writes and were not restored: "+
 			"stop the writers, empty the data directories of these shards, and restore with --shard %[1]s", formatShards(writtenShards)))
 	}

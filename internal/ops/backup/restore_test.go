@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -64,6 +65,8 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 		t.Fatalf("expected an error that ends with %q, actual %q", expected, actual)
 	}
 	requireSuccess(t, <-healErrors)
+	require.True(t, source.NeedsReassignment)
+	requireSuccess(t, reshard.ReassignSlots(ctx, cluster.Admin, reshard.ReassignmentOptions{}))
 	for key, expected := range map[string]string{keyOfShard0: "written", keyOfShard1: "restored"} {
 		if actual, _, err := store.Get(ctx, key); string(actual) != expected {
 			t.Errorf("key %s: expected %q, actual %q and error %v", key, expected, actual, err)
@@ -91,6 +94,7 @@ func TestWriteThatAppearsDuringTheFenceIsKept(t *testing.T) {
 
 	require.NoError(t, target.finishFence(ctx, cluster.Admin, nil))
 	require.True(t, target.isWritten)
+	require.NoError(t, reshard.ReassignSlots(ctx, cluster.Admin, reshard.ReassignmentOptions{}))
 	actual, _, err := store.Get(ctx, "b")
 	require.NoError(t, err)
 	require.Equal(t, "written", string(actual))

@@ -95,21 +95,16 @@ func (c *clusterCopy) findOwners(ctx context.Context, slots slot.Set) (shards []
 	return shards, err
 }
 
-// selectRestoredSlots sets the slots of each of targets. In a cluster with slot tables, the first of shards also gets those
+// selectRestoredSlots sets the slots of each of targets. After a move or a reassignment, the first of shards also gets those
 // of which no other shard has a copy, or an older one than the backup of shards, as after a move that the configuration has not recorded.
 func (b *Backup) selectRestoredSlots(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
 	slotMap, document := client.GetCluster().BuildSlotMap(), client.GetDocument()
-	hasDocument := document != nil && document.Incarnation == targets[shards[0]].history.Origin
-	needsSlotTable := hasDocument && document.LastMoveID > 0
+	needsSlotTable := document != nil && document.Incarnation == targets[shards[0]].history.Origin && document.LastMoveID > 0
 	var reports []adminapi.SlotReport
 	if needsSlotTable || len(shards) < slotMap.CountShards() {
 		reports, _ = client.CollectSlotReports(ctx) // A shard without a leader is assumed to have its recorded slots.
 	}
-	// A document that release 0.4.0 has built in a second adoption knows no move.
-	needsSlotTable = needsSlotTable || slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return len(report.Runs) > 0 })
-	if needsSlotTable && !hasDocument {
-		return fmt.Errorf("slots have moved, so a restored shard needs a reassignment; nothing was modified: %w", adminclient.ErrNoGroup)
-	}
+	needsSlotTable = needsSlotTable || slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return !report.IsInitial() })
 	var claims, raisedClaims []slot.Claim
 	if b.Manifest.ClusterID == client.GetCluster().ID && b.Manifest.Origin == targets[shards[0]].history.Origin {
 		if claims = b.Claims; needsSlotTable {
@@ -167,16 +162,25 @@ func servesWithoutTable(client *adminclient.Client, shard int, report adminapi.S
 func (b *Backup) findOutdatedSlots(ctx context.Context, client *adminclient.Client, shards []int, reports []adminapi.SlotReport, claims []slot.Claim) slot.Set {
 	remaining, slotMap := slot.NewFullSet(), client.GetCluster().BuildSlotMap()
 	for shard, report := range reports {
-		if len(claims) == 0 || slices.Contains(shards, shard) || !servesWithoutTable(client, shard, report) {
+		if len(claims) == 0 || slices.Contains(shards, shard) || !report.IsLeader {
 			continue
+		}
+		runs := report.Runs
+		if servesWithoutTable(client, shard, report) {
+			for _, served := range slotMap.GetSlots(shard) {
+				runs = append(runs, kv.SlotRun{Range: served, State: kv.SlotServed})
+			}
 		}
 		leader := client.GetShardStatus(ctx, shard).FindLeaderMember()
 		if leader != nil && leader.Status.Replica.GetHistory().BackupSource == b.Manifest.computeSourceID() {
 			continue // An earlier restore has loaded these slots.
 		}
 		for _, claim := range claims {
-			if claim.Shard != shard {
-				remaining = remaining.ComputeDifference(claim.Slots.ComputeIntersection(slotMap.GetSlots(shard)))
+			for _, run := range runs {
+				// A move after the backup would have raised the version.
+				if claim.Shard != shard && run.State == kv.SlotServed && uint64(run.Version) <= claim.Version {
+					remaining = remaining.ComputeDifference(claim.Slots.ComputeIntersection(slot.Set{run.Range}))
+				}
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -160,7 +161,7 @@ type recordChecker struct {
 	slots slot.Set
 	// skipsOtherSlots accepts the records of other slots, without counting them.
 	skipsOtherSlots bool
-	// usesSlotTable lets a snapshot with a slot table set table, slots and skipsOtherSlots.
+	// usesSlotTable lets a snapshot whose slot table is not initial set table, slots and skipsOtherSlots.
 	usesSlotTable bool
 	table         kv.SlotStatus
 	// feedEnd is set with usesSlotTable, and timestamp always.
@@ -172,8 +173,11 @@ type recordChecker struct {
 
 func (c *recordChecker) readFirstChunk(chunk []byte) error {
 	table, err := kv.FindSnapshotSlots(chunk)
-	if len(table.Runs) > 0 {
+	if !table.IsInitial() {
 		c.table, c.slots, c.skipsOtherSlots = table, table.ListSlots(kv.SlotServed), true
+		for index, run := range table.Runs { // mover.SelectBackupSlots takes version 0 for no copy.
+			table.Runs[index].Version = max(run.Version, configuration.AdoptionID)
+		}
 	}
 	if err == nil {
 		c.feedEnd, _, err = kv.FindSnapshotCursor(chunk)

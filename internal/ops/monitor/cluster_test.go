@@ -106,8 +106,10 @@ func TestPausedOrDeadNodeIsDownAndItsMachineIsLiveButNotReady(t *testing.T) {
 		waitForResponse(t, formatURL(cluster, follower.Machine, "/livez"), http.StatusOK, "live")
 		waitForSum(t, cluster, 5, 5, "node_up")
 		waitForSum(t, cluster, 3, 3, "shard_configured", `shard="1"`)
-		executeCommand(t, cluster.WaitForLeader(0), "SET", "{b}", "1")
-		waitForSum(t, cluster, 1, unlimited, "replication_lag_entries", fmt.Sprintf(`follower="%d"`, follower.ID))
+		testcluster.WaitForValue(t, "true", func() string { // The follower's machine service acknowledges the first writes for it.
+			executeCommand(t, cluster.WaitForLeader(0), "SET", "{b}", "1")
+			return fmt.Sprint(sumSeries(t, cluster, "replication_lag_entries", fmt.Sprintf(`follower="%d"`, follower.ID)) >= 1)
+		})
 
 		require.NoError(t, cluster.Faults.HealNodes(ctx, nodes))
 		waitForResponse(t, readinessURL, http.StatusOK, "ready: 2 nodes")

@@ -22,7 +22,7 @@ func recordSlotTables(ctx context.Context, client *adminclient.Client, document 
 	hasBegunMove := adminclient.HasBegunMove(reports)
 	for shard, report := range reports {
 		// The empty claim of an initial shard whose log precedes the moves records that it lacks its slot table.
-		if len(report.Runs) > 0 || hasBegunMove && shard < document.GetInitialShardCount() {
+		if !report.IsInitial() || hasBegunMove && shard < document.GetInitialShardCount() {
 			claims = append(claims, report.BuildClaim(shard))
 			document.LastMoveID = max(document.LastMoveID, report.HighestID, configuration.AdoptionID)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -17,64 +16,49 @@ import (
 // leaderTimeoutCount is the wait of a reassignment for the leaders of all shards, in election timeouts.
 const leaderTimeoutCount = 3
 
-// HasSlotTables reports whether a new epoch of a shard needs ReassignSlots.
-func HasSlotTables(ctx context.Context, client *adminclient.Client) bool {
-	if client.GetDocument().LastMoveID > 0 {
-		return true
-	}
-	reports, _ := client.CollectSlotReports(ctx) // The document of a second adoption knows no move.
-	return slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return len(report.Runs) > 0 })
-}
-
-// HasNodeWithSlotTable is like HasSlotTables, but also asks the followers while a shard has no leader.
-func HasNodeWithSlotTable(ctx context.Context, client *adminclient.Client) (bool, error) {
-	if document := client.GetDocument(); document != nil && document.LastMoveID > 0 {
-		return true, nil
-	}
-	if reports, err := client.CollectSlotReports(ctx); err == nil {
-		return slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return len(report.Runs) > 0 }), nil
-	}
-	return surveySlotTables(ctx, client, false)
-}
-
 // FindReassignmentCause returns why the slots need ReassignSlots, or "". It modifies nothing. While it finds no cause,
-// it waits for the shards without a leader, and fails if one remains.
-func FindReassignmentCause(ctx context.Context, store *adminclient.DocumentStore) (cause string, err error) {
-	err = retryDuringElections(ctx, store.GetClient(), func(context.Context) error {
-		// A query that the end of the wait interrupts could hide a cause.
-		isConfirmed := store.ConfirmDocument(ctx) == nil
-		document := store.GetClient().GetDocument()
-		reports, err := store.GetClient().CollectSlotReports(ctx)
-		isSettled := isConfirmed && document.FindSlotPlan() == nil && store.ConfirmDocument(ctx) == nil && store.GetClient().GetDocument().LastPlanID == document.LastPlanID
-		if cause = describeReassignmentCause(document, reports, isSettled); cause != "" {
-			return nil
+// it waits for those shards without a leader that may have one, and fails if such a shard remains.
+func FindReassignmentCause(ctx context.Context, client *adminclient.Client) (cause string, err error) {
+	err = retryDuringElections(ctx, client, func() error {
+		s := surveySlots(ctx, client)
+		if client, cause = s.client, s.describeReassignmentCause(); cause == "" && s.mayHideCause() {
+			return s.leaderErr
 		}
-		return err
+		return nil
 	})
 	return cause, err
 }
 
-// describeReassignmentCause ignores the shards without a leader. isSettled means that no plan has run during the collection of reports.
-func describeReassignmentCause(document *configuration.Document, reports []adminapi.SlotReport, isSettled bool) string {
-	needsSlotTables := isSettled && adminclient.HasBegunMove(reports)
-	for shard, report := range reports {
-		switch recorded := document.Shards[shard]; {
-		case !report.IsLeader || len(report.Runs) == 0 && recorded.SlotVersion == 0 && !needsSlotTables:
-		case len(report.Runs) == 0 || len(report.ListSlots(kv.SlotDisabled)) > 0:
-			return fmt.Sprintf("shard %d has a new epoch, and serves no slot", shard)
-		case report.Move.Phase == kv.PhaseFenced || isSettled && report.Move.Phase != kv.PhaseIdle:
-			return fmt.Sprintf("shard %d is in move %d, which no plan has", shard, report.Move.ID)
-		case isSettled && !slices.Equal(report.ListSlots(kv.SlotServed), recorded.Slots):
-			return fmt.Sprintf("shard %d serves other slots than the configuration records", shard)
-		}
-	}
-	return ""
+// ReassignmentOptions configures ReassignSlots.
+type ReassignmentOptions struct {
+	// StartsEmpty lets a slot without a copy start empty. Otherwise it causes a *mover.MissingSlotsError.
+	StartsEmpty bool
+	// RemovedMachines are those that the operator has declared permanently down.
+	RemovedMachines []string
+	OnProgress      func(line string)
 }
 
-// ReassignSlots ends all moves, and gives each slot to its serving owner, or else to its newest copy. A slot without a copy
-// starts empty if startsEmpty, and otherwise causes a *mover.MissingSlotsError. It can be repeated after any error.
-func ReassignSlots(ctx context.Context, store *adminclient.DocumentStore, startsEmpty bool, onProgress func(line string)) error {
-	reassignment, shards, err := planReassignment(ctx, store, startsEmpty, onProgress)
+// ReassignSlots ends all moves, and gives each slot to its serving owner, or else to its newest copy. Unless that
+// changes no owner, it needs the configuration group and a leader in every shard. It can be repeated after any error.
+func ReassignSlots(ctx context.Context, client *adminclient.Client, options ReassignmentOptions) error {
+	var s slotSurvey
+	if err := retryDuringElections(ctx, client, func() (err error) {
+		s = surveySlots(ctx, client)
+		if client, err = s.checkSilentMachines(ctx, options.RemovedMachines); err != nil {
+			return err
+		}
+		obstacle := s.leaderErr
+		if obstacle == nil && s.store == nil && client.GetDocument() != nil {
+			obstacle = adminclient.ErrGroupUnavailable
+		}
+		if err := s.checkRecordedSlots(options); obstacle != nil && err != nil {
+			return fmt.Errorf("%w, and %w", err, obstacle)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	reassignment, err := s.planReassignment(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -87,93 +71,105 @@ func ReassignSlots(ctx context.Context, store *adminclient.DocumentStore, starts
 		}
 		return err
 	})
-	var claims []slot.Claim
-	for index := 0; err == nil && index < len(shards); index++ {
-		var status mover.Status
-		status, err = reassignment.Participants[index].Shard.ReadStatus()
-		claims = append(claims, status.BuildClaim(shards[index]))
-	}
-	if err != nil {
+	if err != nil || s.store == nil {
 		return err
 	}
-	return store.UpdateDocument(ctx, func(document *configuration.Document) error {
+	var claims []slot.Claim
+	for shard, participant := range reassignment.Participants {
+		status, err := participant.Shard.ReadStatus()
+		if err != nil {
+			return err
+		}
+		if s.reports[shard].IsLeader {
+			claims = append(claims, status.BuildClaim(shard))
+		}
+	}
+	return s.store.UpdateDocument(ctx, func(document *configuration.Document) error {
 		document.RecordClaims(claims...)
 		return nil
 	})
 }
 
-// planReassignment also returns the shard of each participant.
-func planReassignment(ctx context.Context, store *adminclient.DocumentStore, startsEmpty bool, onProgress func(string)) (*mover.Reassignment, []int, error) {
-	if _, err := store.ReadDocument(ctx); err != nil {
-		return nil, nil, err
+// planReassignment returns a reassignment whose participants are indexed by shard.
+func (s *slotSurvey) planReassignment(ctx context.Context, options ReassignmentOptions) (reassignment *mover.Reassignment, err error) {
+	reassignment = &mover.Reassignment{}
+	if reassignment.ID, err = s.drawReassignmentID(ctx, options); err != nil {
+		return nil, err
 	}
-	client, reassignment := store.GetClient(), &mover.Reassignment{}
-	reports, err := WaitForReports(ctx, client)
-	if err != nil {
-		return nil, nil, err
+	cluster := s.client.GetCluster()
+	slotMap := cluster.BuildSlotMap()
+	for shard, report := range s.reports {
+		participant := mover.Participant{Shard: s.client.ConnectShard(ctx, shard), Epoch: report.Term.GetEpoch(), RecordedSlots: slotMap.GetSlots(shard)}
+		if options.StartsEmpty {
+			participant.EmptySlots = participant.RecordedSlots
+		}
+		if !report.IsLeader {
+			participant.Shard = omittedShard{participant.Shard, reassignment.ID, participant.RecordedSlots}
+		} else if len(report.Runs) == 0 {
+			leader := s.client.GetShardStatus(ctx, shard).FindLeaderMember()
+			if leader == nil {
+				return nil, fmt.Errorf("shard %d has no leader", shard)
+			}
+			participant.RestoredSlots = ListSlotsWithoutTable(cluster, shard, leader.Status.Replica)
+		}
+		reassignment.Participants = append(reassignment.Participants, participant)
+	}
+	return reassignment, nil
+}
+
+// drawReassignmentID ends the plan that is moving slots, if the group is available.
+func (s *slotSurvey) drawReassignmentID(ctx context.Context, options ReassignmentOptions) (id kv.MoveID, err error) {
+	var highestID kv.MoveID
+	for _, report := range s.reports {
+		highestID = max(highestID, report.HighestID)
+	}
+	surveyed := s.client.GetDocument()
+	if s.store == nil {
+		if surveyed != nil {
+			highestID = max(highestID, surveyed.LastMoveID)
+		}
+		return highestID + 1, nil
 	}
 	var endedCommand string
-	err = store.UpdateDocument(ctx, func(document *configuration.Document) error {
-		if !slices.EqualFunc(document.Shards, reports, func(shard configuration.Shard, report adminapi.SlotReport) bool {
-			return shard.IsStarting() || report.IsLeader
-		}) {
-			return errors.New("a plan has just added or retired a shard")
+	err = s.store.UpdateDocument(ctx, func(document *configuration.Document) error {
+		if !slices.EqualFunc(document.Shards, surveyed.Shards, func(a, b configuration.Shard) bool { return a.IsStarting() == b.IsStarting() }) ||
+			s.leaderErr != nil && document.LastPlanID != surveyed.LastPlanID && (document.FindSlotPlan() != nil || document.LastMoveID != surveyed.LastMoveID) {
+			return errors.New("a plan has just changed the shards")
 		}
 		if plan := document.FindSlotPlan(); plan != nil {
 			endedCommand, plan.Moves, plan.Error = plan.Command, nil, "a restore or recover has interrupted it"
 			document.EndPlan(plan)
 		}
-		for _, report := range reports {
-			document.LastMoveID = max(document.LastMoveID, report.HighestID)
-		}
-		reassignment.ID = document.DrawMoveID()
+		document.LastMoveID = max(document.LastMoveID, highestID)
+		id = document.DrawMoveID()
 		return nil
 	})
 	if endedCommand != "" {
-		onProgress(fmt.Sprintf("the plan of %q has ended: repeat that command to finish it", endedCommand))
+		options.OnProgress(fmt.Sprintf("the plan of %q has ended: repeat that command to finish it", endedCommand))
 	}
-	shards := slices.DeleteFunc(slot.ListShards(len(reports)), client.GetCluster().IsShardStarting)
-	for index := 0; err == nil && index < len(shards); index++ {
-		shard := shards[index]
-		participant := mover.Participant{Shard: client.ConnectShard(ctx, shard), Epoch: reports[shard].Term.GetEpoch(), RecordedSlots: client.GetDocument().Shards[shard].Slots}
-		if startsEmpty {
-			participant.EmptySlots = participant.RecordedSlots
-		}
-		if len(reports[shard].Runs) == 0 {
-			participant.RestoredSlots, err = findSlotsWithoutTable(ctx, client, shard)
-		}
-		reassignment.Participants = append(reassignment.Participants, participant)
-	}
-	return reassignment, shards, err
+	return id, err
 }
 
-// WaitForReports returns the slot reports once every shard has a leader.
-func WaitForReports(ctx context.Context, client *adminclient.Client) (reports []adminapi.SlotReport, err error) {
-	err = retryDuringElections(ctx, client, func(ctx context.Context) (err error) {
-		reports, err = client.CollectSlotReports(ctx)
-		return err
-	})
-	return reports, err
+// omittedShard stands for a shard that takes no part in the reassignment id, and keeps slots.
+type omittedShard struct {
+	mover.Shard
+	id    kv.MoveID
+	slots slot.Set
 }
 
-// retryDuringElections repeats attempt until it succeeds, for at most leaderTimeoutCount election timeouts.
-func retryDuringElections(ctx context.Context, client *adminclient.Client, attempt func(context.Context) error) error {
+// ReadStatus returns that of a shard which has finished the reassignment.
+func (o omittedShard) ReadStatus() (status mover.Status, err error) {
+	status.HighestID = o.id
+	for _, served := range o.slots {
+		status.Runs = append(status.Runs, kv.SlotRun{Range: served, State: kv.SlotServed})
+	}
+	return status, nil
+}
+
+// retryDuringElections repeats attempt until it succeeds, for at most leaderTimeoutCount election timeouts. That does not interrupt an attempt.
+func retryDuringElections(ctx context.Context, client *adminclient.Client, attempt func() error) error {
 	timeout := leaderTimeoutCount * client.GetCluster().Timing.ElectionTimeout
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("every shard must have a leader within %v", timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no success within %v", timeout))
 	defer cancel()
-	return adminclient.RetryUntilSuccess(ctx, func() error { return attempt(ctx) })
-}
-
-// findSlotsWithoutTable returns the slots of which a shard without a slot table has a copy. Its data precedes the first move, or it has started empty.
-func findSlotsWithoutTable(ctx context.Context, client *adminclient.Client, shard int) (slot.Set, error) {
-	initialCount := client.GetCluster().GetInitialShardCount()
-	leader := client.GetShardStatus(ctx, shard).FindLeaderMember()
-	if leader == nil {
-		return nil, fmt.Errorf("shard %d has no leader", shard)
-	}
-	isEmpty := leader.Status.Replica.KeyCount == 0 && leader.Status.Replica.RequestIDCount == 0
-	if shard >= initialCount || isEmpty && isSlotTableRecorded(client.GetDocument(), shard) {
-		return nil, nil
-	}
-	return slot.NewEvenMap(initialCount).GetSlots(shard), nil
+	return adminclient.RetryUntilSuccess(ctx, attempt)
 }

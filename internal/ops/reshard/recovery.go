@@ -5,154 +5,151 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-// Seed is the node whose log starts a new epoch, and may lack its end.
-type Seed struct {
-	topology.Node
-	Status replica.Status
-}
-
-// RecoveredSlots holds the conditions under which no new epoch serves a slot that has moved. Its maps are indexed by shard.
-type RecoveredSlots struct {
-	// Document is the newest that was found, or nil. The epochs must be started with it.
-	Document *configuration.Document
-	// DisabledSlots holds adminapi.EpochStart.DisabledSlots.
-	DisabledSlots map[int]slot.Set
-	// Obstacles holds the reasons why an epoch must not start.
-	Obstacles map[int]error
-}
-
-// CheckRecoveredSlots handles the seeds without a slot table. If any node knows of slot tables, their epochs start with disabled
-// slots. Otherwise they need a proof that no move has begun. removedMachines are those that the same command gives up.
-func CheckRecoveredSlots(ctx context.Context, client *adminclient.Client, seeds []Seed, removedMachines []string) (RecoveredSlots, error) {
-	result := RecoveredSlots{Document: client.GetDocument(), DisabledSlots: map[int]slot.Set{}, Obstacles: map[int]error{}}
-	seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed Seed) bool { return hasSlotTable(ctx, client, seed.Node) })
-	if len(seeds) == 0 {
-		return result, nil
-	}
-	document, silentMachines, err := findNewestDocument(ctx, client)
-	if err != nil {
-		return result, err
-	}
-	result.Document = document
-	hasSlotTables := document != nil && document.LastMoveID > 0
-	if !hasSlotTables {
-		if hasSlotTables, err = surveySlotTables(ctx, client, document == nil); err != nil {
-			return result, err
-		}
-	}
-	if hasSlotTables {
-		for _, seed := range seeds {
-			result.DisabledSlots[seed.Shard] = selectDisabledSlots(document, client.GetCluster().GetInitialShardCount(), seed)
-		}
-		return result, nil
-	}
-	silentMachines = slices.DeleteFunc(silentMachines, func(name string) bool { return slices.Contains(removedMachines, name) })
-	if len(silentMachines) > 0 && !precedesAllMoves(ctx, client, document) {
-		for _, seed := range seeds {
-			result.Obstacles[seed.Shard] = fmt.Errorf("machines that do not respond (%s) may know of a slot move that the log of node %d lacks: start them, on empty "+
-				"directories if their disks are lost, and repeat this command; --remove-unreachable exempts them only if the same command recovers "+
-				"one of their shards, which needs a member that responds with data", strings.Join(silentMachines, ", "), seed.ID)
-		}
-	}
-	return result, nil
-}
-
-// selectDisabledSlots returns none for a shard that has no copy of its initial slots, and cannot serve them either.
-func selectDisabledSlots(document *configuration.Document, initialShardCount int, seed Seed) slot.Set {
-	if isEmpty := seed.Status.KeyCount == 0 && seed.Status.RequestIDCount == 0; seed.Shard >= initialShardCount || isEmpty && isSlotTableRecorded(document, seed.Shard) {
+// ListSlotsWithoutTable returns the slots of which a replica of shard has a copy if its log has no slot table. That log precedes
+// the first move, or is empty.
+func ListSlotsWithoutTable(cluster *topology.Cluster, shard int, status replica.Status) slot.Set {
+	isEmpty := status.KeyCount == 0 && status.RequestIDCount == 0
+	if shard >= cluster.GetInitialShardCount() || isEmpty && isSlotTableRecorded(cluster, shard) {
 		return nil
 	}
-	return slot.NewEvenMap(initialShardCount).GetSlots(seed.Shard)
+	return slot.NewEvenMap(cluster.GetInitialShardCount()).GetSlots(shard)
 }
 
-func hasSlotTable(ctx context.Context, client *adminclient.Client, node topology.Node) bool {
-	report, _ := client.GetSlotReport(ctx, node) // An error proves no slot table.
-	return len(report.Runs) > 0
+// isSlotTableRecorded reports whether the document of cluster keeps the nodes of shard from serving without a slot table.
+func isSlotTableRecorded(cluster *topology.Cluster, shard int) bool {
+	return shard < len(cluster.SlotVersions) && cluster.SlotVersions[shard] > 0
 }
 
-// surveySlotTables reports whether any node has a slot table, even in a shard without a leader.
-func surveySlotTables(ctx context.Context, client *adminclient.Client, waitsForLoad bool) (bool, error) {
-	var isFound atomic.Bool
-	err := adminclient.ForEachNode(client.GetCluster().Nodes, func(node topology.Node) error {
-		return adminclient.RetryUntilSuccess(ctx, func() error {
-			status, err := client.GetStatus(ctx, node)
-			if err == nil && status.IsLoading() && waitsForLoad {
-				return replica.ErrLoading
-			}
-			if err == nil && hasSlotTable(ctx, client, node) {
-				isFound.Store(true)
-			}
+// slotSurvey holds what the shards and the configuration know about the slots.
+type slotSurvey struct {
+	// client has the newest document that was found, if any.
+	client *adminclient.Client
+	// store is nil unless the configuration group has confirmed that document.
+	store *adminclient.DocumentStore
+	// isSettled means that no plan has moved slots during the survey.
+	isSettled bool
+	// reports is indexed by shard. followerReports holds those of the responding nodes of each shard without a leader.
+	reports         []adminapi.SlotReport
+	followerReports map[int][]adminapi.SlotReport
+	// leaderErr names the shards without a leader.
+	leaderErr error
+}
+
+func surveySlots(ctx context.Context, client *adminclient.Client) slotSurvey {
+	s := slotSurvey{client: client, followerReports: map[int][]adminapi.SlotReport{}}
+	if store, err := adminclient.NewDocumentStore(client); err == nil {
+		if store.ConfirmDocument(ctx) == nil {
+			s.store = store
+		}
+		s.client = store.GetClient()
+	}
+	s.reports, s.leaderErr = s.client.CollectSlotReports(ctx)
+	document := s.client.GetDocument()
+	s.isSettled = s.store != nil && document.FindSlotPlan() == nil && s.store.ConfirmDocument(ctx) == nil && s.store.GetClient().GetDocument().LastPlanID == document.LastPlanID
+	var mutex sync.Mutex
+	_ = adminclient.ForEachNode(s.client.GetCluster().Nodes, func(node topology.Node) error { // checkSilentMachines covers the others.
+		if !s.isLeaderless(node.Shard) {
 			return nil
-		})
+		}
+		report, err := s.client.GetSlotReport(ctx, node)
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.followerReports[node.Shard] = append(s.followerReports[node.Shard], report)
+		return err
 	})
-	return isFound.Load(), err
+	return s
 }
 
-// findNewestDocument also returns the machines that may hold a newer one. A group that was recovered may have started without theirs.
-func findNewestDocument(ctx context.Context, client *adminclient.Client) (_ *configuration.Document, silentMachines []string, err error) {
-	if store, err := adminclient.NewDocumentStore(client); err == nil && store.ConfirmDocument(ctx) == nil {
-		if client = store.GetClient(); client.GetDocument().Revision.Epoch == configuration.FirstEpoch {
-			return client.GetDocument(), nil, nil
+func (s *slotSurvey) isLeaderless(shard int) bool {
+	return !s.reports[shard].IsLeader && !s.client.GetCluster().IsShardStarting(shard)
+}
+
+// describeReassignmentCause ignores the shards without a leader.
+func (s *slotSurvey) describeReassignmentCause() string {
+	cluster, needsSlotTables := s.client.GetCluster(), s.isSettled && adminclient.HasBegunMove(s.reports)
+	for shard, report := range s.reports {
+		switch {
+		case !report.IsLeader || len(report.Runs) == 0 && !isSlotTableRecorded(cluster, shard) && !needsSlotTables:
+		case len(report.Runs) == 0 || len(report.ListSlots(kv.SlotDisabled)) > 0:
+			return fmt.Sprintf("shard %d has a new epoch, and serves no slot", shard)
+		case report.Move.Phase == kv.PhaseFenced || s.isSettled && report.Move.Phase != kv.PhaseIdle:
+			return fmt.Sprintf("shard %d is in move %d, which no plan has", shard, report.Move.ID)
+		case s.isSettled && !slices.Equal(report.ListSlots(kv.SlotServed), cluster.Slots[shard]):
+			return fmt.Sprintf("shard %d serves other slots than the configuration records", shard)
 		}
 	}
-	return reconciler.SurveyMachines(ctx, client)
+	return ""
 }
 
-// isSlotTableRecorded reports whether document, which may be nil, keeps the nodes of shard from serving without a slot table.
-func isSlotTableRecorded(document *configuration.Document, shard int) bool {
-	return document != nil && shard < len(document.Shards) && document.Shards[shard].SlotVersion > 0
-}
-
-// precedesAllMoves reports whether the leader of a shard serves without a slot table. Every shard gets one before the first move.
-func precedesAllMoves(ctx context.Context, client *adminclient.Client, document *configuration.Document) bool {
-	reports, _ := client.CollectSlotReports(ctx) // A shard without a leader proves nothing.
-	if adminclient.HasBegunMove(reports) {
-		return false
+// mayHideCause reports whether the next leader of a shard may show a cause that describeReassignmentCause does not find.
+func (s *slotSurvey) mayHideCause() bool {
+	for _, reports := range s.followerReports {
+		if slices.ContainsFunc(reports, func(report adminapi.SlotReport) bool { return !report.IsInitial() }) {
+			return true
+		}
 	}
-	for shard, report := range reports {
-		if report.IsLeader && len(report.Runs) == 0 && !isSlotTableRecorded(document, shard) {
-			if leader := client.GetShardStatus(ctx, shard).FindLeaderMember(); leader != nil && !leader.Status.Conditions.AwaitsReassignment {
-				return true
+	document := s.client.GetDocument()
+	return s.leaderErr != nil && document != nil && document.LastMoveID > 0
+}
+
+// checkRecordedSlots returns an error unless each shard is known to hold exactly the slots that the configuration records. A
+// reassignment then changes no owner, so it needs neither the configuration group nor the shards without a leader.
+func (s *slotSurvey) checkRecordedSlots(options ReassignmentOptions) error {
+	if document := s.client.GetDocument(); document != nil && document.FindSlotPlan() != nil {
+		return fmt.Errorf("plan %d is moving slots", document.FindSlotPlan().ID)
+	}
+	slotMap := s.client.GetCluster().BuildSlotMap()
+	for shard, report := range s.reports {
+		recorded := slotMap.GetSlots(shard)
+		held := report.ListSlots(kv.SlotServed, kv.SlotDisabled, kv.SlotReleased, kv.SlotImporting)
+		if len(report.Runs) == 0 || options.StartsEmpty {
+			held = held.ComputeUnion(recorded)
+		}
+		if report.IsLeader && (!slices.Equal(held, recorded) || report.Move.Phase != kv.PhaseIdle && report.Move.Phase != kv.PhaseFenced) {
+			return fmt.Errorf("shard %d holds other slots than the configuration records", shard)
+		}
+		for _, follower := range s.followerReports[shard] {
+			if !recorded.ContainsAll(follower.ListSlots(kv.SlotServed)) || len(follower.ListSlots(kv.SlotDisabled, kv.SlotReleased, kv.SlotImporting)) > 0 {
+				return fmt.Errorf("a node of shard %d holds slots that need a reassignment", shard)
 			}
 		}
 	}
-	return false
+	return nil
 }
 
-// FindShardsWithoutTable returns the shards whose log precedes a move that another shard has begun. If createsTables, it gives each
-// a slot table with disabled slots, so that it awaits a reassignment even while it hears no other shard. It needs no document.
-func FindShardsWithoutTable(ctx context.Context, client *adminclient.Client, createsTables bool) (shards []int, err error) {
-	reports, _ := client.CollectSlotReports(ctx) // A shard without a leader serves nothing.
-	if !adminclient.HasBegunMove(reports) {
-		return nil, nil
+// checkSilentMachines returns an error if machines that do not respond may know of a move that the survey lacks. It returns
+// the client of a newer document, if a machine has one.
+func (s *slotSurvey) checkSilentMachines(ctx context.Context, removedMachines []string) (*adminclient.Client, error) {
+	// Only the first group has seen every move: a later one may have started without the newest document.
+	if s.store != nil && (s.leaderErr == nil || s.client.GetDocument().Revision.Epoch == configuration.FirstEpoch) {
+		return s.client, nil
 	}
-	for shard, report := range reports {
-		if !report.IsLeader || len(report.Runs) > 0 || shard >= client.GetCluster().GetInitialShardCount() {
-			continue
-		}
-		if shards = append(shards, shard); !createsTables {
-			continue
-		}
-		step := kv.MoveStep{Kind: kv.StepFence, ID: configuration.AdoptionID, Epoch: report.Term.GetEpoch()}
-		if err := adminclient.RetryUntilSuccess(ctx, func() (err error) {
-			if step.Slots, err = findSlotsWithoutTable(ctx, client, shard); err == nil {
-				_, err = client.ConnectShard(ctx, shard).ProposeStep(step)
-			}
-			return err
-		}); err != nil {
-			return shards, fmt.Errorf("disable the slots of shard %d: %w", shard, err)
-		}
+	document, silentMachines, err := reconciler.SurveyMachines(ctx, s.client)
+	if err != nil {
+		return s.client, err
 	}
-	return shards, nil
+	if known := s.client.GetDocument().GetRevision(); known.IsBefore(document.GetRevision()) {
+		client, _ := s.client.WithDocument(document) // SurveyMachines has applied it too.
+		return client, fmt.Errorf("a machine has the later revision %v of the configuration", document.Revision)
+	}
+	silentMachines = slices.DeleteFunc(silentMachines, func(name string) bool { return slices.Contains(removedMachines, name) })
+	// If every known shard has a leader, only an unknown one can have got slots, which needs the machines of a majority.
+	if len(silentMachines) == 0 || s.leaderErr == nil && document != nil && len(silentMachines) < raft.ComputeQuorum(s.client.GetCluster().ReplicaCount) {
+		return s.client, nil
+	}
+	return s.client, fmt.Errorf("machines that do not respond (%s) may know of a slot move that the others lack: start them, on empty directories if "+
+		"their disks are lost; --remove-unreachable exempts them only if the same command removes them from a shard", strings.Join(silentMachines, ", "))
 }

@@ -36,10 +36,10 @@ func computeFingerprint(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
 
 // TrackChanges must precede the commands of each entry. version is the feature version at that entry. A new term or a gap
 // in the indexes invalidates all revisions, because the state may come from a backup, or from a log that has lost its end.
-// A new epoch also disables the slots of a slot table.
+// A new epoch also disables the slots of a slot table, unless that is initial.
 func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
 	if s.slots != nil && s.slots.Epoch != entry.Term.GetEpoch() {
-		s.beginSlotEpoch(entry.Term.GetEpoch())
+		s.enterSlotEpoch(entry.Term.GetEpoch())
 	}
 	s.version = version
 	s.enableExtendedRecords()

@@ -13,7 +13,7 @@ var operationNames = [len(operations)]string{
 	OpGetDel: "getdel", OpGetEx: "getex", OpMSetIfAbsent: "msetnx", OpAppend: "append", OpSetRange: "setrange", OpIncrByFloat: "incrbyfloat",
 	OpSetBit: "setbit", OpSetExpired: "set", OpCopy: "copy", OpRename: "rename", OpEffects: "eval", OpStoreScript: "script", OpFlushScripts: "script",
 	OpExpireHold: "hold-expired", OpExpireKeys: "expired", OpFeedStart: "start", OpRaisesExtended: "raises-extended",
-	OpMoveStep: "move", OpSlotsOut: "slots-out", OpSlotsIn: "slots-in", OpSlotsReset: "slots-reset",
+	OpMoveStep: "move", OpCreateSlotTable: "move", OpSlotsOut: "slots-out", OpSlotsIn: "slots-in", OpSlotsReset: "slots-reset",
 }
 
 // IsEvent reports whether no client sends op.

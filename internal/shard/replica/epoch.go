@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
@@ -83,7 +84,7 @@ func (r *Replica) describeEpochStart(epoch raft.Epoch, members raft.Membership, 
 
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
 // the work has begun; Status.IsLogObsolete is false when it has ended. dropped lists former members that the log may lack.
-// If the log has no slot table, the epoch starts with one in which disabledSlots, if there are any, await a reassignment.
+// Its slots await a reassignment. If it has no slot table, those are disabledSlots, or the epoch starts without a table if there are none.
 func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, minVersion raft.FeatureVersion, dropped raft.Membership, disabledSlots ...slot.Range) error {
 	if len(disabledSlots) > 0 {
 		minVersion = max(minVersion, raft.FeatureVersionMoves)
@@ -101,7 +102,10 @@ func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced [
 	metadata.Time = r.core.DescribeApplied().Time
 	r.core.RecordDroppedMembers(&metadata, dropped)
 	r.endSnapshot()
-	if len(disabledSlots) > 0 && !r.state.HasSlotTable() {
+	if status := r.state.GetSlotStatus(); r.state.HasSlotTable() {
+		disabledSlots = status.ListSlots(kv.SlotServed)
+	}
+	if len(disabledSlots) > 0 && r.state.HasInitialSlots() { // The first entry of the epoch disables any other table.
 		r.state.WithdrawKeys()
 		r.state.DisableRestoredSlots(disabledSlots, nil)
 	}

@@ -58,7 +58,7 @@ func (r *Replica) checkLoadedSettings(hardState raft.HardState, state *kv.State)
 	if settings.InitialMembersHash != 0 && hardState.Term > 0 && initialCount > 0 && initialCount != len(r.options.Members) {
 		return wrapSettingsError(fmt.Errorf("replica_count is %d instead of %d", len(r.options.Members), initialCount))
 	}
-	if state.HasSlotTable() || r.options.Shard >= settings.ShardCount {
+	if !state.HasInitialSlots() || r.options.Shard >= settings.ShardCount {
 		return nil
 	}
 	err := checkKeySlots(state, r.options.Shard, settings.ShardCount)
