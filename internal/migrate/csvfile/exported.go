@@ -3,6 +3,7 @@ package csvfile
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,7 +23,7 @@ import (
 const (
 	// ExportHeader is the first line of a file whose rows are from FormatRow.
 	ExportHeader = "key,value,limit,spent,held,expires_at,leasekv_encoding,leasekv_checksum\n"
-	// HoldHeader is the first line of a file whose rows are from FormatHoldRow.
+	// HoldHeader is the first line of a file whose rows are from WriteHoldRows.
 	HoldHeader = "first_key,hold_id,charged_key,unit,held,settled,expires_at,leasekv_encoding\n"
 
 	// exportFieldCount is the number of columns of either header.
@@ -35,10 +37,44 @@ const (
 	checksumPrefix, firstChecksumPrefix = "y", "x"
 )
 
+// RowFormatter formats the rows of an export without allocating. Its results are valid until its next call.
+type RowFormatter struct {
+	fields [exportFieldCount]string
+	// text holds the formatted numbers and times.
+	text []byte
+}
+
+// takeText takes a result of appending to f.text, and returns what was appended.
+func (f *RowFormatter) takeText(extended []byte) string {
+	added := extended[len(f.text):]
+	f.text = extended
+	return ViewString(added)
+}
+
+// ViewString returns a string that shares the memory of data.
+func ViewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+func (f *RowFormatter) formatInteger(value int64) string {
+	return f.takeText(strconv.AppendInt(f.text, value, 10))
+}
+
+func (f *RowFormatter) formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	// Only this layout has a fast path. The milliseconds replace its "Z".
+	text := instant.UTC().AppendFormat(f.text, time.RFC3339)
+	point := len(text) - 1
+	text = strconv.AppendInt(text[:point], int64(1000+instant.Nanosecond()/int(time.Millisecond)), 10)
+	text[point] = '.'
+	return f.takeText(append(text, 'Z'))
+}
+
 // FormatRow returns the fields of a record. balance is nil unless the value is an integer. The checksum proves to an
 // import that no program has altered the fields.
-func FormatRow(record migrate.Record, balance *kv.Balance) []string {
-	fields := append(make([]string, 0, exportFieldCount), record.Key, record.Value, "", "", "")
+func (f *RowFormatter) FormatRow(record migrate.Record, balance *kv.Balance) []string {
+	f.text = f.text[:0]
+	fields := append(f.fields[:0], record.Key, record.Value, "", "", "")
 	if record.IsHash {
 		fields[1] = formatHash(kv.Hash(record.Value))
 	}
@@ -47,13 +83,13 @@ func FormatRow(record migrate.Record, balance *kv.Balance) []string {
 		encoding = strings.TrimSpace(encodingHash + " " + encoding)
 	}
 	if balance != nil {
-		fields[2], fields[4] = strconv.FormatInt(balance.Limit, 10), strconv.FormatInt(balance.Held, 10)
+		fields[2], fields[4] = f.formatInteger(balance.Limit), f.formatInteger(balance.Held)
 		if spent, isValid := balance.ComputeSpent(); isValid {
-			fields[3] = strconv.FormatInt(spent, 10)
+			fields[3] = f.formatInteger(spent)
 		}
 	}
-	expiry := formatTime(record.ExpiryTime)
-	return append(fields, expiry, encoding, computeChecksum(checksumPrefix, fields[0], fields[1], fields[2], fields[4], encoding, expiry))
+	expiry := f.formatTime(record.ExpiryTime)
+	return append(fields, expiry, encoding, f.takeText(appendChecksum(f.text, checksumPrefix, fields[0], fields[1], fields[2], fields[4], encoding, expiry)))
 }
 
 // CountExportedRows verifies consecutive rows of FormatRow as an import does.
@@ -72,14 +108,21 @@ func CountExportedRows(rows []byte) (rowCount int64, err error) {
 	return rowCount, err
 }
 
-// FormatHoldRow returns the fields of one share of hold.
-func FormatHoldRow(hold *kv.Hold, share *kv.HoldShare, expiryTime time.Time) []string {
-	fields, unit, settled := append(make([]string, 0, exportFieldCount), string(hold.Shares[0].Key), string(hold.ID), string(share.Key)), "amount", hold.Settled
-	if share.IsCount {
-		unit, settled = "count", min(settled, 1)
+// WriteHoldRows writes a row for each share of hold.
+func (f *RowFormatter) WriteHoldRows(rows *csv.Writer, hold *kv.Hold, expiryTime time.Time) error {
+	f.text = f.text[:0]
+	expiry := f.formatTime(expiryTime)
+	for _, share := range hold.Shares {
+		fields, unit, settled := append(f.fields[:0], ViewString(hold.Shares[0].Key), ViewString(hold.ID), ViewString(share.Key)), "amount", hold.Settled
+		if share.IsCount {
+			unit, settled = "count", min(settled, 1)
+		}
+		encoding := encodeFields(fields)
+		if err := rows.Write(append(fields, unit, f.formatInteger(share.Held), f.formatInteger(settled), expiry, encoding)); err != nil {
+			return err
+		}
 	}
-	encoding := encodeFields(fields)
-	return append(fields, unit, strconv.FormatInt(share.Held, 10), strconv.FormatInt(settled, 10), formatTime(expiryTime), encoding)
+	return nil
 }
 
 // encodeFields encodes all fields if one of them needs it, and returns the name of the encoding.
@@ -101,29 +144,22 @@ func needsEncoding(text string) bool {
 	// The pattern is slow, and every UUID has a hyphen.
 	mayMatch := text != "" && strings.IndexByte(" -=+@", text[0]) >= 0 || strings.IndexByte(text, ';') >= 0 || strings.IndexByte(text, '|') >= 0
 	isFormula := mayMatch && !isDigits(strings.TrimPrefix(text, "-")) && formulaPattern.MatchString(text)
-	return isFormula || strings.ContainsFunc(text, isInvisible)
+	return isFormula || hasInvisibleCharacter(text)
 }
 
-func formatTime(instant time.Time) string {
-	if instant.IsZero() {
-		return ""
-	}
-	return instant.UTC().Format("2006-01-02T15:04:05.000Z")
-}
-
-func computeChecksum(prefix string, fields ...string) string {
+func appendChecksum(buffer []byte, prefix string, fields ...string) []byte {
 	text := make([]byte, 0, 256)
 	for _, field := range fields {
 		text = append(append(text, field...), '\n')
 	}
-	hash := xxhash.Sum64(text[:len(text)-1])
-	return string(strconv.AppendUint(append(text[:0], prefix...), hash>>32, 16))
+	return strconv.AppendUint(append(buffer, prefix...), xxhash.Sum64(text[:len(text)-1])>>32, 16)
 }
 
 // decodeExported completes record, whose Key, Value and Limit are the fields of a row of FormatRow. expiry joins the row's TTL and expiry time.
 func decodeExported(record *migrate.Record, held, expiry, encoding, checksum string) error {
 	fields := []string{record.Key, record.Value, record.Limit, held, encoding, expiry}
-	if checksum != "" && checksum != computeChecksum(checksumPrefix, fields...) && checksum != computeChecksum(firstChecksumPrefix, fields[:5]...) {
+	var buffer [16]byte
+	if checksum != "" && checksum != string(appendChecksum(buffer[:0], checksumPrefix, fields...)) && checksum != string(appendChecksum(buffer[:0], firstChecksumPrefix, fields[:5]...)) {
 		return errors.New("the row has changed since the export; if that is intended, clear its leasekv_checksum")
 	}
 	encoding, record.IsHash = strings.CutPrefix(encoding, encodingHash)

@@ -22,7 +22,7 @@ func formatExport(t *testing.T, row []string) string {
 }
 
 func TestChecksumCoversEveryImportedField(t *testing.T) {
-	row := FormatRow(migrate.Record{Key: "a", Value: "1", ExpiryTime: time.Now().Add(time.Hour)}, &kv.Balance{Limit: 5, Available: 1, Held: 2})
+	row := new(RowFormatter).FormatRow(migrate.Record{Key: "a", Value: "1", ExpiryTime: time.Now().Add(time.Hour)}, &kv.Balance{Limit: 5, Available: 1, Held: 2})
 	for index, name := range strings.Split(ExportHeader, ",")[:len(row)-1] {
 		altered := slices.Clone(row)
 		if altered[index] = ""; row[index] == "" {
@@ -44,9 +44,9 @@ func TestExportOfTheFirstFormatIsRead(t *testing.T) {
 
 func TestExtremeRowsAreReadBack(t *testing.T) {
 	for _, row := range [][]string{
-		FormatRow(migrate.Record{Key: "card|limit|4711", Value: "5"}, &kv.Balance{Limit: 5, Available: 5}),
-		FormatRow(migrate.Record{Key: "a", Value: "date;id;amount;currency"}, nil),
-		FormatRow(migrate.Record{Key: "a", Value: "-9223372036854775807"}, &kv.Balance{Limit: 1, Available: -math.MaxInt64}),
+		new(RowFormatter).FormatRow(migrate.Record{Key: "card|limit|4711", Value: "5"}, &kv.Balance{Limit: 5, Available: 5}),
+		new(RowFormatter).FormatRow(migrate.Record{Key: "a", Value: "date;id;amount;currency"}, nil),
+		new(RowFormatter).FormatRow(migrate.Record{Key: "a", Value: "-9223372036854775807"}, &kv.Balance{Limit: 1, Available: -math.MaxInt64}),
 	} {
 		rowCount, err := CountExportedRows([]byte(strings.TrimPrefix(formatExport(t, row), ExportHeader)))
 		require.NoError(t, err, row)

@@ -238,7 +238,7 @@ func FuzzExportedRowIsReadBackExactly(f *testing.F) {
 			return
 		}
 		content := bytes.NewBufferString(ExportHeader)
-		require.NoError(t, csv.NewWriter(content).WriteAll([][]string{FormatRow(migrate.Record{Key: key, Value: value}, nil)}))
+		require.NoError(t, csv.NewWriter(content).WriteAll([][]string{new(RowFormatter).FormatRow(migrate.Record{Key: key, Value: value}, nil)}))
 		actual, err := parseContent(t, content.String(), Options{})
 		require.NoError(t, err)
 		require.Equal(t, []string{key, value}, actual)

@@ -15,7 +15,7 @@ import (
 func FuzzFile(f *testing.F) {
 	for _, content := range []string{
 		"key,value\nzoë,123450\nb,-700\n", "sep=;\na;\"1.234,50\"\n", "key\tvalue\tttl\tlimit\na\t1\t60\t9\n", "key,value,expires_at\na,1,2030-01-31 23:00:00+01\n",
-		ExportHeader + strings.Join(FormatRow(migrate.Record{Key: "a", Value: "1"}, nil), ",") + "\n",
+		ExportHeader + strings.Join(new(RowFormatter).FormatRow(migrate.Record{Key: "a", Value: "1"}, nil), ",") + "\n",
 	} {
 		f.Add(content, uint8(0))
 		f.Add(content, uint8(2))

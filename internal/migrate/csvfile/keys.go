@@ -32,8 +32,11 @@ var alteredKeyPatterns = []struct {
 // placeholderKeys are the labels of a summary row, and the text of a missing value.
 var placeholderKeys = []string{"total", "totals", "subtotal", "grand total", "sum", "summe", "gesamt", "null", "nan", "n/a", `\N`}
 
-func isInvisible(character rune) bool {
-	return !unicode.IsPrint(character) || character == utf8.RuneError
+func hasInvisibleCharacter(text string) bool {
+	for len(text) > 0 && ' ' <= text[0] && text[0] <= '~' {
+		text = text[1:]
+	}
+	return strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) || character == utf8.RuneError })
 }
 
 func isForeignDigit(character rune) bool {
@@ -63,7 +66,7 @@ func (s *keyStatistics) checkKey(key string, line int) error {
 		s.addNumber(keyOccurrence{key, line})
 		return nil
 	}
-	if strings.ContainsFunc(key, isInvisible) {
+	if hasInvisibleCharacter(key) {
 		return errors.New("the key has an invisible character; remove it, or set --verbatim-keys")
 	}
 	if !norm.NFC.IsNormalString(key) || strings.ContainsFunc(key, isForeignDigit) {

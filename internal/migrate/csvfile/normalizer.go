@@ -24,9 +24,7 @@ func (n *rowNormalizer) Read(buffer []byte) (int, error) {
 	for n.output.Len() == 0 && n.err == nil {
 		var size int
 		size, n.err = n.source.Read(buffer)
-		for _, character := range buffer[:size] {
-			n.addByte(character)
-		}
+		n.addBytes(buffer[:size])
 		if n.err != nil {
 			n.releaseSpaces(0)
 		}
@@ -35,6 +33,20 @@ func (n *rowNormalizer) Read(buffer []byte) (int, error) {
 		return 0, n.err
 	}
 	return n.output.Read(buffer)
+}
+
+func (n *rowNormalizer) addBytes(text []byte) {
+	// Most files have no byte that needs a decision.
+	hasByte := func(character byte) bool { return bytes.IndexByte(text, character) >= 0 }
+	if len(text) > 1 && !hasByte('"') && !hasByte(' ') && !hasByte('\r') {
+		n.addByte(text[0])
+		n.output.Write(text[1:])
+		n.previous = text[len(text)-1]
+		return
+	}
+	for _, character := range text {
+		n.addByte(character)
+	}
 }
 
 func (n *rowNormalizer) addByte(character byte) {

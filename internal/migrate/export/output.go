@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
 )
 
@@ -39,7 +41,8 @@ func (f *outputFile) writeBlock(block *rowBlock) error {
 	f.itemCount.Add(block.itemCount)
 	_, err := f.file.WriteAt(text, offset)
 	if err == nil && offset/syncInterval != (offset+int64(len(text)))/syncInterval {
-		err = f.file.Sync()
+		// The next blocks reuse the pages of the synced ones, instead of displacing the cached copies of the shards.
+		err = errors.Join(f.file.Sync(), unix.Fadvise(int(f.file.Fd()), 0, offset, unix.FADV_DONTNEED))
 	}
 	if err != nil || !f.isVerified {
 		return err

@@ -5,10 +5,7 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
-	"hash/maphash"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,17 +28,15 @@ type partWriter struct {
 	// logStartTime is the wall time of log time 0.
 	logStartTime time.Time
 
-	// generations holds the balances with open holds, by the hash of their keys. Keys precede holds in a snapshot.
-	generations map[uint64]kv.Generation
-	seed        maphash.Seed
-	mutex       sync.Mutex
+	// Keys precede holds in a snapshot, so generations is complete when the first hold is formatted.
+	generations *generationTable
 }
 
 func writePart(ctx context.Context, part snapshotPart, files *outputFiles, idleBuffers chan *chunkBuffers) error {
 	if len(part.slots) == 0 {
 		return nil
 	}
-	w := &partWriter{snapshotPart: part, files: files, idleBuffers: idleBuffers, generations: map[uint64]kv.Generation{}, seed: maphash.MakeSeed()}
+	w := &partWriter{snapshotPart: part, files: files, idleBuffers: idleBuffers, generations: newGenerationTable()}
 	if part.newOverlay == nil {
 		return w.writeSnapshot(ctx, part.visitChunks)
 	}
@@ -103,6 +98,8 @@ type chunkBuffers struct {
 	chunk       []byte
 	keys, holds rowBlock
 	holdRecords []kv.Record
+	holdDecoder kv.HoldDecoder
+	formatter   csvfile.RowFormatter
 }
 
 func (b *rowBlock) resetBlock() {
@@ -112,7 +109,7 @@ func (b *rowBlock) resetBlock() {
 
 // writeChunk closes ownKeys once generations has the keys of this chunk and of all earlier ones, as earlierKeys is for the previous chunk.
 func (w *partWriter) writeChunk(buffers *chunkBuffers, earlierKeys <-chan struct{}, ownKeys chan<- struct{}) error {
-	keys, holds, generations := &buffers.keys, &buffers.holds, map[uint64]kv.Generation{}
+	keys, holds := &buffers.keys, &buffers.holds
 	keys.resetBlock()
 	holds.resetBlock()
 	buffers.holdRecords = buffers.holdRecords[:0]
@@ -126,27 +123,20 @@ func (w *partWriter) writeChunk(buffers *chunkBuffers, earlierKeys <-chan struct
 			buffers.holdRecords = append(buffers.holdRecords, record)
 			return nil
 		}
-		return w.formatKey(&record, keys, generations)
+		return w.formatKey(&record, buffers)
 	})
-	w.addGenerations(generations)
 	<-earlierKeys
 	close(ownKeys)
 	if err == nil {
 		err = w.files.keys.writeBlock(keys)
 	}
 	for index := 0; index < len(buffers.holdRecords) && err == nil; index++ {
-		err = w.formatHolds(&buffers.holdRecords[index], holds)
+		err = w.formatHolds(&buffers.holdRecords[index], buffers)
 	}
 	if err != nil {
 		return err
 	}
 	return w.files.holds.writeBlock(holds)
-}
-
-func (w *partWriter) addGenerations(generations map[uint64]kv.Generation) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	maps.Copy(w.generations, generations)
 }
 
 func (w *partWriter) convertTime(logTime raft.LogTime) time.Time {
@@ -156,18 +146,19 @@ func (w *partWriter) convertTime(logTime raft.LogTime) time.Time {
 	return w.logStartTime.Add(time.Duration(logTime))
 }
 
-func (w *partWriter) formatKey(stored *kv.Record, block *rowBlock, generations map[uint64]kv.Generation) error {
+func (w *partWriter) formatKey(stored *kv.Record, buffers *chunkBuffers) error {
+	block := &buffers.keys
 	block.itemCount++
-	record := migrate.Record{Key: string(stored.Key), Value: string(stored.Value), ExpiryTime: w.convertTime(stored.Time)}
+	record := migrate.Record{Key: csvfile.ViewString(stored.Key), Value: csvfile.ViewString(stored.Value), ExpiryTime: w.convertTime(stored.Time)}
 	record.IsHash = stored.GetType() == kv.TypeHash
 	balance, isInteger := stored.GetBalance()
 	if !isInteger {
-		return block.rows.Write(csvfile.FormatRow(record, nil))
+		return block.rows.Write(buffers.formatter.FormatRow(record, nil))
 	}
 	if balance.HoldCount > 0 {
-		generations[maphash.Bytes(w.seed, stored.Key)] = balance.Generation
+		w.generations.addKey(stored.Key, balance.Generation)
 	}
-	return block.rows.Write(csvfile.FormatRow(record, &balance))
+	return block.rows.Write(buffers.formatter.FormatRow(record, &balance))
 }
 
 // chargesChangedKey reports whether a later change may end one of the balances of hold.
@@ -175,20 +166,20 @@ func (w *partWriter) chargesChangedKey(hold kv.Hold) bool {
 	return slices.ContainsFunc(hold.Shares, func(share kv.HoldShare) bool { return w.overlay.IsChanged(share.Key) })
 }
 
-// formatHolds needs no mutex, because no later chunk has a key.
-func (w *partWriter) formatHolds(stored *kv.Record, block *rowBlock) error {
-	holds, err := stored.ListHolds()
+func (w *partWriter) formatHolds(stored *kv.Record, buffers *chunkBuffers) error {
+	holds, err := buffers.holdDecoder.ListHolds(stored)
 	if slices.ContainsFunc(holds, w.chargesChangedKey) {
 		return errors.Join(err, w.overlay.AddRecord(stored))
 	}
-	for _, hold := range holds {
-		block.itemCount++
-		for _, share := range hold.Shares {
-			if w.generations[maphash.Bytes(w.seed, share.Key)] != share.Generation {
+	for index := 0; index < len(holds) && err == nil; index++ {
+		hold := &holds[index]
+		for index := range hold.Shares {
+			if share := &hold.Shares[index]; w.generations.findGeneration(share.Key) != share.Generation {
 				share.Held = 0
 			}
-			err = errors.Join(err, block.rows.Write(csvfile.FormatHoldRow(&hold, &share, w.convertTime(hold.Deadline))))
 		}
+		buffers.holds.itemCount++
+		err = buffers.formatter.WriteHoldRows(buffers.holds.rows, hold, w.convertTime(hold.Deadline))
 	}
 	return err
 }

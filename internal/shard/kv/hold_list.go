@@ -87,3 +87,37 @@ func (p *storedPayment) convertToHold(hold *Hold, isPresent func(chargeIndex int
 		hold.Shares = append(hold.Shares, share)
 	}
 }
+
+// HoldDecoder reuses its memory for the holds of each record.
+type HoldDecoder struct {
+	entries []holdEntry
+	holds   []Hold
+	// payments is parallel to entries.
+	payments []*decodedHold
+}
+
+type decodedHold struct {
+	storedPayment
+	idText [uuidTextSize]byte
+	hold   Hold
+}
+
+// ListHolds returns the holds of a RecordHolds, which alias the chunk, and are valid until the next call. A record does not
+// show which balances have ended: a share counts only if the key's Balance has its Generation.
+func (d *HoldDecoder) ListHolds(record *Record) (_ []Hold, err error) {
+	if d.holds = d.holds[:0]; record.holdCount == 0 {
+		return nil, nil
+	}
+	d.entries, err = appendHoldEntries(d.entries[:0], &keyRecord{value: record.stored.value, expiry: record.Time})
+	for index := 0; index < len(d.entries) && err == nil; index++ {
+		if index == len(d.payments) {
+			d.payments = append(d.payments, new(decodedHold))
+		}
+		stored, entry := d.payments[index], &d.entries[index]
+		if stored.id, err = entry.id.unpackID(&stored.idText), stored.decodeHold(record.Key, entry); !stored.kind.isCursor() {
+			stored.convertToHold(&stored.hold, func(int) bool { return true })
+			d.holds = append(d.holds, stored.hold)
+		}
+	}
+	return d.holds, err
+}
