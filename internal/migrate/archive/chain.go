@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/changereader"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
@@ -17,26 +18,13 @@ type chain struct {
 	start, end                kv.FeedID
 	firstSegment, lastSegment uint64
 	completeTime              Time
-	releases                  []release
 	interruptions             interruptions
+	// absenceTimes is indexed by the number of a slots-out. Every write that was acknowledged before the time precedes that record.
+	absenceTimes map[uint64]Time
 	// hasEnded is true once no further segment can continue it. err is set if damage is the cause.
 	hasEnded bool
 	err      error
 }
-
-// release is a slots-out. Every write that was acknowledged before absenceTime precedes it.
-type release struct {
-	slotEvent
-	absenceTime Time
-}
-
-// moveKey identifies a move. Its ID only exceeds those that its two shards know, so after a recover of the configuration group others may have used it.
-type moveKey struct {
-	id    kv.MoveID
-	slots string
-}
-
-func (e slotEvent) getMoveKey() moveKey { return moveKey{e.moveID, e.slots.String()} }
 
 // span is the part of a chain in which its shard serves some slots.
 type span struct {
@@ -45,6 +33,13 @@ type span struct {
 	first, last uint64
 	// enteringID is that of the slots-in, or 0.
 	enteringID kv.MoveID
+}
+
+func convertSpans(traced []changereader.Span[*chain]) (spans []span) {
+	for _, current := range traced {
+		spans = append(spans, span{current.Feed, current.First, current.Last, kv.MoveID(current.EnteringID)})
+	}
+	return spans
 }
 
 // lineage is the history of slots that share a base and all later moves.
@@ -67,15 +62,15 @@ type lineage struct {
 // chainIndex follows bases through the headers of the segments. It alone decides which times can be restored.
 type chainIndex struct {
 	source Source
-	// chains holds those of each shard in order, and activations the slots-in of each move.
+	// chains holds those of each shard in order.
 	chains      map[int][]*chain
-	activations map[moveKey]span
+	moves       changereader.MoveIndex[*chain]
 	unusable    []segment
 	lastSegment uint64
 }
 
 func newChainIndex(source Source) *chainIndex {
-	return &chainIndex{source: source, chains: map[int][]*chain{}, activations: map[moveKey]span{}}
+	return &chainIndex{source: source, chains: map[int][]*chain{}}
 }
 
 // addSegment takes each segment in order. Unless visit is nil, it gets each section before that is added to its chain.
@@ -93,11 +88,11 @@ func (x *chainIndex) addSegment(s segment, visit func(*chain, *section)) {
 			visit(c, next)
 		}
 		for _, event := range next.events {
+			kind := changereader.SlotsIn
 			if event.op == kv.OpSlotsOut {
-				c.releases = append(c.releases, release{event, c.completeTime})
-			} else if _, isRepeated := x.activations[event.getMoveKey()]; !isRepeated {
-				x.activations[event.getMoveKey()] = span{chain: c, first: event.number, enteringID: event.moveID}
+				kind, c.absenceTimes[event.number] = changereader.SlotsOut, c.completeTime
 			}
+			x.moves.AddEvent(c, event.number, changereader.Event{Kind: kind, MoveID: uint64(event.moveID), Slots: event.slots})
 		}
 		c.interruptions.addSection(next, c.completeTime)
 		c.end, c.lastSegment, c.completeTime = next.end, s.number, cmp.Or(next.completeTime, c.completeTime)
@@ -121,7 +116,7 @@ func (x *chainIndex) findChain(s segment, next *section) *chain {
 		}
 		c.hasEnded = true
 	}
-	c := &chain{shard: next.shard, id: next.chainID, start: next.start, firstSegment: s.number}
+	c := &chain{shard: next.shard, id: next.chainID, start: next.start, firstSegment: s.number, absenceTimes: map[uint64]Time{}}
 	x.chains[next.shard] = append(x.chains[next.shard], c)
 	return c
 }
@@ -150,31 +145,25 @@ func (x *chainIndex) followBase(b *base, slots slot.Set) []lineage {
 	case c.start.CountRecords() > cursor.CountRecords():
 		l.hasEnded = true
 	default:
-		return x.followSpan(l, span{chain: c, first: cursor.CountRecords() + 1})
+		return x.followMoves(l, c, cursor.CountRecords()+1)
 	}
 	return []lineage{l}
 }
 
-// followSpan extends l from the start of current.
-func (x *chainIndex) followSpan(l lineage, current span) (lineages []lineage) {
-	for _, out := range current.releases {
-		if out.number < current.first || out.moveID <= current.enteringID || !l.slots.Intersects(out.slots) {
-			continue
+// followMoves extends root from the record first of c.
+func (x *chainIndex) followMoves(root lineage, c *chain, first uint64) (lineages []lineage) {
+	for _, traced := range x.moves.TraceSlots(c, first, root.slots) {
+		l := root
+		l.slots, l.spans = traced.Slots, convertSpans(traced.Spans)
+		for _, current := range l.spans {
+			l.completeTime = max(l.completeTime, current.absenceTimes[current.last])
 		}
-		moved := l
-		moved.slots, l.slots = l.slots.ComputeIntersection(out.slots), l.slots.ComputeDifference(out.slots)
-		moved.spans, moved.completeTime = append(slices.Clip(l.spans), span{current.chain, current.first, out.number, current.enteringID}), max(l.completeTime, out.absenceTime)
-		if next, isActivated := x.activations[out.getMoveKey()]; isActivated {
-			lineages = append(lineages, x.followSpan(moved, next)...)
-		} else {
-			moved.hasEnded, moved.err = current.err != nil, current.err
-			lineages = append(lineages, moved)
+		last := l.spans[len(l.spans)-1]
+		if l.hasEnded, l.err = last.err != nil, last.err; last.last == 0 {
+			l.unproven = last.interruptions.listUnproven(max(l.base.time, l.completeTime), l.base.header.describesMoves)
+			l.completeTime, l.hasEnded = max(l.completeTime, last.completeTime), last.hasEnded
 		}
+		lineages = append(lineages, l)
 	}
-	if len(l.slots) == 0 {
-		return lineages
-	}
-	l.unproven = current.interruptions.listUnproven(max(l.base.time, l.completeTime), l.base.header.describesMoves)
-	l.spans, l.completeTime, l.hasEnded, l.err = append(slices.Clip(l.spans), current), max(l.completeTime, current.completeTime), current.hasEnded, current.err
-	return append(lineages, l)
+	return lineages
 }

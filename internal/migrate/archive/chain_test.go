@@ -20,7 +20,7 @@ func TestMovesWithOneIDLeadToTheirOwnTargets(t *testing.T) {
 	index := newChainIndex(testSource)
 	index.addSegment(segment{header: stored, number: 1, lastNumber: 1}, nil)
 	for _, source := range []int{0, 2} {
-		lineages := index.followSpan(lineage{base: &base{header: stored}, slots: getSlots(source)}, span{chain: index.chains[source][0], first: 1})
+		lineages := index.followMoves(lineage{base: &base{header: stored}, slots: getSlots(source)}, index.chains[source][0], 1)
 		require.Len(t, lineages, 1)
 		require.Equal(t, source+1, lineages[0].spans[1].shard)
 	}

@@ -7,31 +7,23 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/changereader"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// listOrderedSpans covers the chains of all parts once. It divides them before each slots-in, and orders those spans by
-// the ID of that move. The IDs in a chain increase, so each slots-out precedes its slots-in.
-func (s *Selection) listOrderedSpans() (spans []span) {
-	firstNumbers, lastIndexes := map[*chain]uint64{}, map[*chain]int{}
+// listOrderedSpans covers the chains of all parts once.
+func (s *Selection) listOrderedSpans() []span {
+	firstNumbers := map[*chain]uint64{}
 	for _, part := range s.parts {
 		for _, current := range part.spans {
 			firstNumbers[current.chain] = min(current.first, cmp.Or(firstNumbers[current.chain], current.first))
 		}
 	}
+	var spans []changereader.Span[*chain]
 	for _, c := range slices.SortedFunc(maps.Keys(firstNumbers), func(a, b *chain) int { return cmp.Or(a.shard-b.shard, cmp.Compare(a.firstSegment, b.firstSegment)) }) {
-		lastIndexes[c], spans = len(spans), append(spans, span{chain: c, first: firstNumbers[c]})
+		spans = append(spans, changereader.Span[*chain]{Feed: c, First: firstNumbers[c]})
 	}
-	for _, move := range slices.SortedFunc(maps.Keys(s.index.activations), func(a, b moveKey) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.slots, b.slots)) }) {
-		next := s.index.activations[move]
-		if index, isUsed := lastIndexes[next.chain]; isUsed && next.first >= spans[index].first {
-			if spans[index].last = next.first - 1; next.first == spans[index].first {
-				spans[index].chain = nil
-			}
-			lastIndexes[next.chain], spans = len(spans), append(spans, next)
-		}
-	}
-	return slices.DeleteFunc(spans, func(current span) bool { return current.chain == nil })
+	return convertSpans(s.index.moves.OrderSpans(spans))
 }
 
 // VisitChanges visits the records that the state at the end of the interval includes, and that at startTime does not, in the order of each shard and each key.

@@ -85,55 +85,89 @@ type slotCopy struct {
 	recordCount uint64
 }
 
-// slotOwner describes the slots of a copy that one shard serves, or that are between a slots-out and its slots-in.
+// slotOwner describes the slots of a copy that one shard serves.
 type slotOwner struct {
 	slots slot.Set
-	// timeOffset converts the shard's log time to that of the copy. In a move, it is the converted time of the slots-out.
+	// timeOffset converts the shard's log time to that of the copy.
 	timeOffset raft.LogTime
+}
+
+// A lineage of a changeLog has a feed for each shard. Its record numbers are the indexes of runs plus one.
+type lineage = changereader.Lineage[int]
+
+func (l *changeLog) getEvent(number uint64) *moveEvent { return l.runs[number-1].event }
+
+// traceSlots returns the lineages of the slots of base up to cut. It fails unless the log has all their records.
+func (l *changeLog) traceSlots(base slotCopy, cut kv.Timestamp) ([]lineage, error) {
+	var moves changereader.MoveIndex[int]
+	first := uint64(1)
+	for index := range l.runs {
+		switch run, number := &l.runs[index], uint64(index+1); {
+		case run.shard == base.shard && run.last.Number <= base.recordCount:
+			first = number + 1
+		case run.event != nil:
+			moves.AddEvent(run.shard, number, run.event.Event)
+		}
+	}
+	lineages := moves.TraceSlots(base.shard, first, base.slots)
+	for index := range lineages {
+		if err := l.endAtCut(&lineages[index], cut); err != nil {
+			return nil, err
+		}
+	}
+	return lineages, nil
+}
+
+// endAtCut removes the spans that begin after cut.
+func (l *changeLog) endAtCut(traced *lineage, cut kv.Timestamp) error {
+	for index := 0; ; index++ {
+		current := traced.Spans[index]
+		switch {
+		case current.Last == 0 && l.timestamps[current.Feed] < cut:
+			return fmt.Errorf("%w: the records of the slots %v end in shard %d", errFeedGap, traced.Slots, current.Feed)
+		case current.Last == 0 || l.getEvent(current.Last).timestamp > cut || defect.Cut == defect.CutIgnoresMoves:
+		case index+1 == len(traced.Spans) || traced.Spans[index+1].First < current.Last:
+			return fmt.Errorf("%w: the slots %v have no slots-in of move %d", errFeedGap, traced.Slots, l.getEvent(current.Last).MoveID)
+		case l.getEvent(traced.Spans[index+1].First).timestamp <= cut:
+			continue
+		}
+		traced.Spans = traced.Spans[:index+1]
+		return nil
+	}
 }
 
 // followSlots visits the runs that continue the slots of base, across their moves up to cut. isContiguous is true while those
 // runs also continue the whole feed of its shard. It fails unless the log has every such record up to cut.
-func (l *changeLog) followSlots(base slotCopy, cut kv.Timestamp, visit func(run *recordRun, owner slotOwner, isContiguous bool) error) error {
-	owners, moves, isContiguous := map[int]slotOwner{base.shard: {slots: base.slots}}, map[uint64]slotOwner{}, true
-	for index := range l.runs {
-		run := &l.runs[index]
-		owner, event := owners[run.shard], run.event
-		switch {
-		case run.shard == base.shard && run.last.Number <= base.recordCount:
+func (l *changeLog) followSlots(base slotCopy, cut kv.Timestamp, visit func(run *recordRun, owner slotOwner, isContiguous bool) error) (err error) {
+	lineages, err := l.traceSlots(base, cut)
+	// releaseTimes holds the converted time of each slots-out.
+	owners, releaseTimes, isContiguous := map[int]slotOwner{base.shard: {slots: base.slots}}, map[uint64]raft.LogTime{}, true
+	for index := 0; index < len(l.runs) && err == nil; index++ {
+		run, number := &l.runs[index], uint64(index+1)
+		owner := owners[run.shard]
+		if run.shard == base.shard && run.last.Number <= base.recordCount {
 			continue
-		case event == nil && len(owner.slots) > 0:
-			if err := visit(run, owner, isContiguous); err != nil {
-				return err
+		} else if run.event == nil {
+			if len(owner.slots) > 0 {
+				err = visit(run, owner, isContiguous)
 			}
 			continue
-		case event == nil:
-			continue
-		case event.Kind == changereader.SlotsOut:
-			if moved := owner.slots.ComputeIntersection(event.Slots); len(moved) > 0 && event.timestamp <= cut && defect.Cut != defect.CutIgnoresMoves {
-				moves[event.MoveID] = slotOwner{moved, event.logTime + owner.timeOffset}
-			}
-			owner.slots = owner.slots.ComputeDifference(event.Slots)
-		case len(moves[event.MoveID].slots) > 0:
-			if move := moves[event.MoveID]; event.timestamp <= cut {
-				if len(owner.slots) == 0 && run.shard != base.shard {
-					owner.timeOffset = roundUpTime(move.timeOffset - event.logTime)
+		}
+		for _, traced := range lineages {
+			for spanIndex, current := range traced.Spans {
+				if current.Last == number {
+					owner.slots, releaseTimes[number] = owner.slots.ComputeDifference(traced.Slots), run.event.logTime+owner.timeOffset
+				} else if spanIndex > 0 && current.First == number {
+					if len(owner.slots) == 0 && run.shard != base.shard {
+						owner.timeOffset = roundUpTime(releaseTimes[traced.Spans[spanIndex-1].Last] - run.event.logTime)
+					}
+					owner.slots = owner.slots.ComputeUnion(traced.Slots)
 				}
-				owner.slots = owner.slots.ComputeUnion(move.slots)
 			}
-			delete(moves, event.MoveID)
 		}
 		owners[run.shard], isContiguous = owner, isContiguous && run.shard != base.shard
 	}
-	for id, move := range moves {
-		return fmt.Errorf("%w: the slots %v have no slots-in of move %d", errFeedGap, move.slots, id)
-	}
-	for shard, owner := range owners {
-		if len(owner.slots) > 0 && l.timestamps[shard] < cut {
-			return fmt.Errorf("%w: the records of the slots %v end in shard %d", errFeedGap, owner.slots, shard)
-		}
-	}
-	return nil
+	return err
 }
 
 // roundUpTime returns a multiple of a millisecond, so that expiry times remain such multiples.
