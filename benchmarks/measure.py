@@ -119,7 +119,7 @@ def summarize_load(cluster: Cluster, result: Result, sampler: UsageSampler) -> s
     if (refusals := result["write_refusals"])["count"]:
         parts.append(f"{refusals['count']} refusals {format_milliseconds(refusals['p50_ns'], refusals['p99_ns'])}")
     if result["failures"]:
-        parts.append(f"FAILED {reads['failed']} reads, {writes['failed']} writes")
+        parts.append(f"FAILED {reads['failed']} reads, {writes['failed']} writes {result['failures']}")
     if result["violation_counts"]:
         parts.append(f"VIOLATIONS {result['violation_counts']}")
     if not result["is_complete"]:

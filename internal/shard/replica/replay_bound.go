@@ -2,17 +2,20 @@ package replica
 
 import "time"
 
-// A restart replays the log after the snapshot, on one CPU. Snapshots keep that below a bound, which is proportional to
-// the state, so that they write a fixed number of bytes for each command (journal/restart-time.md). The time is an estimate
-// from counts, because a measured one would include pauses and the cold caches of a lightly loaded node.
+// A restart replays the log after the snapshot, on one CPU. Snapshots keep that below a bound, which grows with the
+// state, because their size does (journal/restart-time.md). The time is an estimate from counts, because a measured
+// one would include pauses and the cold caches of a lightly loaded node.
 
 const (
-	// The bound is a second for each stateSizePerSecond bytes of memory, and at least minReplayBound.
-	stateSizePerSecond = 600 << 20
-	minReplayBound     = time.Second
-	// A snapshot starts at half of the bound, times snapshotter.thresholdFactor, and is paced to be complete at the bound.
-	// One that starts within the last 1/lateStartDivisor, as after a restart, is not paced.
-	lateStartDivisor = 5
+	// The bound is a second for each smallStateRate bytes of memory, from minReplayBound to usualReplayBound.
+	// It is at least a second for each largeStateRate bytes.
+	smallStateRate, largeStateRate   = 256 << 20, 600 << 20
+	minReplayBound, usualReplayBound = time.Second, 2500 * time.Millisecond
+	// A snapshot starts at startShare of the bound, times snapshotter.thresholdFactor, and is paced to be complete at the bound.
+	// One that starts within the last 1/lateStartDivisor, as after a restart, also writes lateRate bytes a second.
+	startShare       = 0.55
+	lateStartDivisor = 8
+	lateRate         = 32 << 20
 	// Such snapshots cover at most maxStateRate bytes of memory a second, and their jobs run for at most 1/diskTimeDivisor of
 	// the time. A bulk load exceeds the bound while it lasts, instead of giving half of the CPU or the disk to snapshots.
 	maxStateRate    = 128 << 20
@@ -29,7 +32,7 @@ func (r *Replica) divideStateSize(rate float64) time.Duration {
 }
 
 func (r *Replica) computeReplayBound() time.Duration {
-	return max(r.divideStateSize(stateSizePerSecond), minReplayBound)
+	return max(min(r.divideStateSize(smallStateRate), usualReplayBound), r.divideStateSize(largeStateRate), minReplayBound)
 }
 
 // estimateReplayTime returns the time that a restart would need for the log after the adopted snapshot.
@@ -40,7 +43,7 @@ func (r *Replica) estimateReplayTime() time.Duration {
 }
 
 func (r *Replica) isReplayLong() bool {
-	return r.estimateReplayTime() >= time.Duration(float64(r.computeReplayBound()/2)*r.snapshots.thresholdFactor) &&
+	return r.estimateReplayTime() >= time.Duration(float64(r.computeReplayBound())*startShare*r.snapshots.thresholdFactor) &&
 		r.now >= r.snapshots.nextReplayTime
 }
 

@@ -12,9 +12,9 @@ import (
 // not read it, and its loss or damage costs only the transfer of a snapshot (journal/catch-up.md).
 
 const (
-	// The stored log reaches back as many bytes as the snapshot has, because a follower that has missed more is
-	// served faster by the snapshot. maxRetainedSize is at least an hour of a shard's peak load.
-	maxRetainedSize = 512 << 20
+	// The stored log reaches back as many bytes as the snapshot has, because a follower that has missed more is served
+	// faster by the snapshot, even if each batch has only one command in its block.
+	//
 	// For a follower that is catching up, it reaches back pinnedSizeFactor times the snapshot, plus minPinnedSize. While
 	// the link is faster than the writes, the log grows by less than the snapshot during its transfer, so one suffices.
 	pinnedSizeFactor = 2
@@ -89,7 +89,7 @@ func (w *logWriter) trimRetainedSegments() {
 		return
 	}
 	snapshotSize := w.store.GetSnapshotSize()
-	requiredSize := max(min(snapshotSize, maxRetainedSize), w.store.options.MinStoredLogSize)
+	requiredSize := max(snapshotSize, w.store.options.MinStoredLogSize)
 	stored := appendSegmentsWithEntries(slices.Clip(w.retained), w.segments)
 	var size int64
 	for _, current := range stored {
