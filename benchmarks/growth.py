@@ -5,10 +5,12 @@
   grow   runs the peak load before, during and after the growth from 5 to 15 machines
   large  fills each shard with 7.8 million keys, 3.1 million holds and 6.7 million request IDs. It then sends
          a 64th of the peak load to each, also while holds expire, a machine returns empty, and the IDs expire
-  copy   fills each shard like large, or with a share of that, and times three exports and three backups beside that load
+  copy   fills each shard like large, or with a share of that, and times exports and backups beside that load.
+         It then times the restore of the last backup, and the import of one shard's share of the last export
 """
 
 import argparse
+import itertools
 import os
 import shutil
 import subprocess
@@ -32,6 +34,12 @@ def time_command(cluster: Cluster, *arguments: str) -> float:
     start_time = time.monotonic()
     subprocess.run([cluster.server_program, *arguments, "--data-dir", cluster.data_directory, "--timeout=5m"], stdout=subprocess.DEVNULL, check=True)
     return time.monotonic() - start_time
+
+
+def replace_cluster(cluster: Cluster) -> None:
+    cluster.stop_servers()
+    shutil.rmtree(cluster.data_directory)
+    cluster.start_servers("--request-id-retention=24h")
 
 
 def print_steps(cluster: Cluster, flags: list[str], *steps: str) -> None:
@@ -79,7 +87,7 @@ def measure_large_shards(cluster: Cluster, flags: list[str]) -> None:
     print_steps(cluster, flags, "ids-expire: --duration 15s", "memory")
 
 
-def measure_copies(cluster: Cluster, flags: list[str], share: float) -> None:
+def measure_copies(cluster: Cluster, flags: list[str], share: float, repeat_count: int) -> None:
     count, output = cluster.shard_count, cluster.work_directory / "copies"
     flags = [*flags, *f"--keys {int(share * count * KEYS_PER_SHARD)} --read-rate {count * READ_RATE} --write-rate {count * WRITE_RATE}".split()]
     print_steps(cluster, flags, "preload")
@@ -89,13 +97,21 @@ def measure_copies(cluster: Cluster, flags: list[str], share: float) -> None:
 
     def copy_cluster() -> None:
         os.sched_setaffinity(0, range(os.cpu_count() or 1))
-        for command in ["export", "backup"] * 3:
-            output.mkdir()
-            seconds = time_command(cluster, command, "--output", str(output / command))
-            print(f"{command}: {seconds:.1f} s, {sum(path.stat().st_size for path in output.rglob('*')) >> 20} MiB", flush=True)
-            shutil.rmtree(output)
+        for command in ["export", "backup"] * repeat_count:
+            shutil.rmtree(output / command, ignore_errors=True)
+            (output / command).mkdir(parents=True)
+            seconds = time_command(cluster, command, "--output", str(output / command / "data"))
+            print(f"{command}: {seconds:.1f} s, {sum(path.stat().st_size for path in (output / command).rglob('*')) >> 20} MiB", flush=True)
 
     print_result("beside the copies: " + run_load(cluster, [*flags, "--warm-up", "0s", "--duration=0"], copy_cluster)[1])
+    replace_cluster(cluster)
+    print(f"restore: {time_command(cluster, 'restore', '--input', str(output / 'backup' / 'data')):.1f} s", flush=True)
+    replace_cluster(cluster)
+    row_count, rows_path = int(share * KEYS_PER_SHARD), output / "rows.csv"
+    with (output / "export" / "data").open("rb") as exported, rows_path.open("wb") as rows:
+        rows.writelines(itertools.islice(exported, 1 + row_count))
+    seconds = time_command(cluster, "import", "--release-holds", "--state-dir", str(output), str(rows_path))
+    print(f"import: {seconds:.1f} s for {row_count} keys", flush=True)
 
 
 def main() -> None:
@@ -104,13 +120,14 @@ def main() -> None:
         "drain": measure_drain,
         "grow": measure_growth,
         "large": measure_large_shards,
-        "copy": lambda cluster, flags: measure_copies(cluster, flags, arguments.share),
+        "copy": lambda cluster, flags: measure_copies(cluster, flags, arguments.share, arguments.repeats),
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("experiment", choices=experiments)
     parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
     parser.add_argument("--shards", type=int, required=True)
     parser.add_argument("--share", type=float, default=1, help="part of the full size of a shard, for copy")
+    parser.add_argument("--repeats", type=int, default=3, help="number of exports and of backups, for copy")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
     arguments = parser.parse_args()
