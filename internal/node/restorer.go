@@ -34,7 +34,7 @@ type restorer struct {
 
 // joinHostSchedule must precede the confinement to a role's CPUs. A node without a supervisor has a schedule of its own.
 func (n *node) joinHostSchedule() error {
-	host := &schedule.Host{Clock: clock.System{}, CPUCount: countUsableCPUs()}
+	host := &schedule.Host{Clock: clock.System{}, CPUCount: countUsableCPUs(), HasNoLeader: n.hasHostNoLeader}
 	var err error
 	if n.hostCounters, err = affinity.MapInheritedCounters(); err == nil {
 		host.Table = &n.hostCounters.Schedule
@@ -71,9 +71,11 @@ func (n *node) updateRestorer() {
 
 // canRestoreOnAllCPUs reports whether the node's shard has no leader, or its host is known to have none.
 func (n *node) canRestoreOnAllCPUs() bool {
-	if route := n.replica.GetRoute(); route.Leader == raft.None && route.ReportedLeader == raft.None {
-		return true
-	}
+	route := n.replica.GetRoute()
+	return route.Leader == raft.None && route.ReportedLeader == raft.None || n.hasHostNoLeader()
+}
+
+func (n *node) hasHostNoLeader() bool {
 	return n.hostCounters != nil && clock.System{}.Now().Raw.Sub(clock.Instant(n.hostCounters.LeaderTime.Load())) > leaderMarkLifetime
 }
 

@@ -28,6 +28,9 @@ const (
 // cpusPerTransfer is the number of CPUs that one snapshot keeps busy while it is written, sent or received.
 const cpusPerTransfer = 2
 
+// idleTransfersPerCPU applies to a host without a leader, such as a new machine. A transfer between machines often waits for the network.
+const idleTransfersPerCPU = 2
+
 func (r *Replica) isBulk(size int64) bool {
 	return size >= bulkChunkCount*int64(r.options.SnapshotChunkSize)
 }
@@ -63,7 +66,11 @@ func (r *Replica) describeTransfer(resource schedule.Resource, chunk *raft.Snaps
 	if chunk.CopyCount != 0 && chunk.CopyCount < chunk.Metadata.Membership.CountQuorum() {
 		return schedule.Request{Resource: resource, Priority: classNoMajority, Concurrency: math.MaxInt}
 	}
-	return schedule.Request{Resource: resource, Priority: uint32(classTransfer + chunk.CopyCount), Concurrency: r.countConcurrentTransfers()}
+	concurrency := r.countConcurrentTransfers()
+	if host := r.options.Host; resource == schedule.ResourceRestore && host.HasNoLeader != nil && host.HasNoLeader() {
+		concurrency = max(concurrency, idleTransfersPerCPU*host.CPUCount)
+	}
+	return schedule.Request{Resource: resource, Priority: uint32(classTransfer + chunk.CopyCount), Concurrency: concurrency}
 }
 
 // describeSnapshot returns the request for writing a snapshot faster than the size of the log requires.

@@ -133,3 +133,14 @@ func TestLoadsThatAMajorityNeedsComeFirst(t *testing.T) {
 		require.EqualValues(t, classLoad, getPriority(id, 6), "node %d", id)
 	}
 }
+
+func TestHostWithoutALeaderReceivesOnAllCPUs(t *testing.T) {
+	for _, test := range []struct {
+		hasNoLeader bool
+		resource    schedule.Resource
+		expected    int
+	}{{false, schedule.ResourceRestore, 2}, {true, schedule.ResourceRestore, 6}, {true, schedule.ResourceDisk, 2}} {
+		r := &Replica{options: Options{Host: &schedule.Host{CPUCount: 3, HasNoLeader: func() bool { return test.hasNoLeader }}}}
+		require.Equal(t, test.expected, r.describeTransfer(test.resource, &raft.SnapshotChunk{}).Concurrency, "%+v", test)
+	}
+}

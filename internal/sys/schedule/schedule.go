@@ -48,6 +48,8 @@ type Host struct {
 	Table    *Table
 	Clock    clock.Clock
 	CPUCount int
+	// HasNoLeader, unless nil, reports whether the host is known to serve no requests.
+	HasNoLeader func() bool
 }
 
 // Request describes work. It may change between the calls of one Ticket, except for its Resource.
