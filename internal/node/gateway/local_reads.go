@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
@@ -81,6 +82,8 @@ func (l *localReads) removeTable(table *localTable) {
 		delete(l.tablesByToken, table.offer.Token)
 	}
 	l.queue.RemoveReader(table.reader)
+	table.usage.ReadCount.Add(table.unreportedCount)
+	l.usedTables = slices.DeleteFunc(l.usedTables, func(other *localTable) bool { return other == table })
 	if table.isRemoved = true; table.workerCount.Add(-1) == 0 {
 		go table.closeMappings()
 	}
