@@ -126,9 +126,10 @@ type Loop struct {
 	stopped      chan struct{}
 	runningTasks []func()
 
-	mutex  sync.Mutex // guards the fields below
-	tasks  []func()
-	wakeFD int // an eventfd, or -1 after Close
+	taskMutex sync.Mutex // guards tasks
+	tasks     []func()
+	wakeMutex sync.RWMutex // guards wakeFD, and precedes taskMutex
+	wakeFD    int          // an eventfd, or -1 after Close
 }
 
 // New returns a loop that is not running yet.
@@ -286,10 +287,10 @@ func (l *Loop) RunTasks() {
 }
 
 func (l *Loop) runTasks() {
-	l.mutex.Lock()
+	l.taskMutex.Lock()
 	l.tasks, l.runningTasks = l.runningTasks[:0], l.tasks
 	l.hasTasks.Store(false)
-	l.mutex.Unlock()
+	l.taskMutex.Unlock()
 	for _, task := range l.runningTasks {
 		task()
 	}
@@ -299,13 +300,17 @@ func (l *Loop) runTasks() {
 // Post schedules task on the loop. Tasks run in the order of the calls, and are discarded once
 // the loop has stopped. Each caller bounds the number of tasks that it has outstanding.
 func (l *Loop) Post(task func()) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.wakeMutex.RLock()
+	defer l.wakeMutex.RUnlock()
 	if l.wakeFD < 0 {
 		return
 	}
+	l.taskMutex.Lock()
 	l.tasks = append(l.tasks, task)
-	if !l.hasTasks.Swap(true) {
+	hadTasks := l.hasTasks.Swap(true)
+	l.taskMutex.Unlock()
+	// The signal takes microseconds, for which a loop that met taskMutex would be descheduled.
+	if !hadTasks {
 		signalEventFD(l.wakeFD)
 	}
 }
@@ -337,8 +342,8 @@ func (l *Loop) Stop() {
 // Close closes all listeners and connections, without calling their handlers. Run calls it before
 // it returns, so it is needed only for a loop that never ran. It is idempotent.
 func (l *Loop) Close() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.wakeMutex.Lock()
+	defer l.wakeMutex.Unlock()
 	if l.wakeFD < 0 {
 		return
 	}
