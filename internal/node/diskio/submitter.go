@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/blocking"
 )
 
 // io_submit blocks on a frozen file system, and while ext4 writes the inode to its journal, so it cannot run on the
@@ -56,11 +58,11 @@ func (s *submitter) requestSlot(slot int) {
 //go:noinline
 func (s *submitter) submitRequests() (slot int, errno unix.Errno) {
 	var now unix.Timespec
-	enterBlockingSyscall()
+	blocking.EnterSyscall()
 	for errno == 0 {
 		if s.pendingSlots == 0 {
 			// The read fails only with EINTR.
-			_, _, _ = makeSyscall(unix.SYS_READ, uintptr(s.requestFD), uintptr(unsafe.Pointer(&s.pendingSlots)), unsafe.Sizeof(s.pendingSlots), 0, 0, 0)
+			_, _, _ = blocking.Syscall6(unix.SYS_READ, uintptr(s.requestFD), uintptr(unsafe.Pointer(&s.pendingSlots)), unsafe.Sizeof(s.pendingSlots), 0, 0, 0)
 			continue
 		}
 		for slot = 0; s.pendingSlots&(1<<uint(slot)) == 0; {
@@ -71,15 +73,15 @@ func (s *submitter) submitRequests() (slot int, errno unix.Errno) {
 		}
 		next := &s.requests[slot]
 		// This is vfs.OSFile.WaitUntilThawed.
-		_, _, _ = makeSyscall(unix.SYS_PWRITE64, uintptr(next.block.descriptor), 0, 0, 0, 0, 0)
-		_, _, _ = makeSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0, 0, 0, 0)
+		_, _, _ = blocking.Syscall6(unix.SYS_PWRITE64, uintptr(next.block.descriptor), 0, 0, 0, 0, 0)
+		_, _, _ = blocking.Syscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0, 0, 0, 0)
 		if now.Sec*1e9+now.Nsec > next.deadline {
 			break
 		}
 		blockAddress := uintptr(unsafe.Pointer(&next.block))
-		_, _, errno = makeSyscall(unix.SYS_IO_SUBMIT, s.contextID, 1, uintptr(unsafe.Pointer(&blockAddress)), 0, 0, 0)
+		_, _, errno = blocking.Syscall6(unix.SYS_IO_SUBMIT, s.contextID, 1, uintptr(unsafe.Pointer(&blockAddress)), 0, 0, 0)
 	}
-	exitSyscall()
+	blocking.ExitSyscall()
 	return slot, errno
 }
 
