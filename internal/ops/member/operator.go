@@ -287,7 +287,7 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 }
 
 func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step, getListenHosts func() map[string]string) error {
-	if len(steps) == 0 || canReplaceStartingShard(o.getClient().GetDocument(), shard) {
+	if len(steps) == 0 || canReplaceStartingShard(o.getClient().GetDocument(), shard) && !configuration.HasReached(o.GetCluster().GetLayout(shard), steps[len(steps)-1].layout) {
 		return nil
 	}
 	listenHosts := getListenHosts()
