@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots latency.csv as SVG: benchmarks/plot.py > docs/latency.svg"""
+"""Plots latency.csv as SVG: benchmarks/plot.py > journal/latency.svg"""
 
 import csv
 import math

@@ -138,7 +138,7 @@ benchmarks/run.sh quorum
 benchmarks/run.sh sweep valkey-always 100000 400000 1200000
 benchmarks/run.sh sweep etcd 4000 12000 40000 "--override=--keys 100000 --read-timeout 20s --write-timeout 20s"
 benchmarks/run.sh sweep leasekv 100000 400000 1200000 4000000 --server OLD_BINARY
-benchmarks/plot.py > docs/latency.svg               # from benchmarks/latency.csv
+benchmarks/plot.py > journal/latency.svg            # from benchmarks/latency.csv
 ```
 
 ## Shard count

@@ -54,6 +54,6 @@ returns as soon as the replica is the slower one. Four later runs had a p50 of 3
 
 ## Still open
 
-[Results](../docs/results.md#machine-failures) has the figures. We have not traced two of them: a killed machine gives gaps of 111 ms where a paused one gives 39, and some tens of
+[Earlier figures](earlier-figures.md#machine-failures) has the figures. We have not traced two of them: a killed machine gives gaps of 111 ms where a paused one gives 39, and some tens of
 reads fail while a machine returns. The checks that preceded confirmed commits (checksums, snapshot verification, the clock probe) had already raised the read p99 at peak
 from 0.48 to 0.54 ms. A profile showed that cost spread over dozens of functions, led by snapshot verification and CRC-32C.

@@ -21,7 +21,7 @@ About 5% of the reads meet the lock or a pending key, so they set the p99. Forwa
 ## Measurements
 
 64 x 5 nodes on 32 virtual CPUs, 2 million keys, runs of 3 s. *Routed* is the generator with the Go client's routing, and *plain* sends any key to any gateway, on 40 read connections.
-Unless stated, writes took the path without the machine service's log, steal was at most 0.3 CPUs and the generator's lag at most 0.3 ms. Most cells are single runs. The one series of three alternating runs had a steal of 5 to 19 CPUs ([results](../docs/results.md#gateway)).
+Unless stated, writes took the path without the machine service's log, steal was at most 0.3 CPUs and the generator's lag at most 0.3 ms. Most cells are single runs. The one series of three alternating runs had a steal of 5 to 19 CPUs ([results](earlier-figures.md#gateway)).
 
 | Change | Read p99, ms | Gateway cores |
 |---|---|---|
