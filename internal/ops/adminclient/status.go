@@ -91,14 +91,22 @@ func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*a
 	return result
 }
 
-// FindLeader returns the node that serves shard. It does not wait for paused followers.
+// FindLeader returns the node that serves shard, which may have joined it since c was made. It does not wait for paused followers.
 func (c *Client) FindLeader(ctx context.Context, shard int) (topology.Node, error) {
 	status := c.queryShard(ctx, shard, (*adminapi.NodeStatus).IsServing)
-	if !status.IsServing {
-		return topology.Node{}, fmt.Errorf("shard %d: %s", shard, status.DescribeProblems())
+	if status.IsServing {
+		leader, _ := c.cluster.FindNode(status.Leader)
+		return leader, nil
 	}
-	leader, _ := c.cluster.FindNode(status.Leader)
-	return leader, nil
+	for index, node := range c.cluster.GetShardNodes(shard) {
+		if status.Members[index].Status == nil {
+			continue
+		}
+		if newer, err := c.FetchShard(ctx, node); err == nil && newer.Revisions[shard].Number > c.cluster.Revisions[shard].Number {
+			return c.WithCluster(newer).FindLeader(ctx, shard)
+		}
+	}
+	return topology.Node{}, fmt.Errorf("shard %d: %s", shard, status.DescribeProblems())
 }
 
 // WaitForLeader calls FindLeader until it succeeds or ctx is done.
