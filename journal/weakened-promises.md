@@ -33,7 +33,7 @@ The 40 contradictions between documents were corrected in the text, or ended wit
 | The examples need gateways, hedge no reads, and a repeat must begin 50 s earlier | Text: they are [other programs](examples-on-gateways.md), whose gateway hedges for them, and copies of the earlier ones still work. The 50 s are a [bug](bugs/examples-repeat-outlasts-grace.md), without an attempt |
 | A follower can need two snapshots | [Bug](bugs/outdated-snapshot-transfer.md), without an attempt |
 | Rolling upgrades start from 0.3.0 | Text. The changelog has the steps from earlier releases, whose data still opens |
-| `recover` needs every voter; `restore --shard` needs the group; merged shards must fit | Cost: [missed writes](bugs/recover-misses-single-voter-writes.md), [a missed slot move](../docs/repair.md#after-slot-moves), [a full shard](bugs/restore-exceeds-memory-limit.md) |
+| `recover` needs every voter; `restore --shard` needs the group; merged shards must fit | Cost: [missed writes](bugs/recover-misses-single-voter-writes.md), [a missed slot move](../docs/repair.md#reassigning-the-slots), [a full shard](bugs/restore-exceeds-memory-limit.md) |
 | A stalled disk delays an exit | Bug. The kernel keeps such a process even after SIGKILL |
 | The read p99 rose | Bug, in the README. [The causes](where-the-time-goes.md) are measured |
 

@@ -73,12 +73,10 @@ func describeGroup(document *configuration.Document) string {
 
 // adoptNewCluster follows an init or restore. It returns nil for nodes that run without a supervisor.
 func adoptNewCluster(ctx context.Context, command *cobra.Command, client *adminclient.Client) (*adminclient.DocumentStore, error) {
-	if !reconciler.IsAdoptionAutomatic() {
-		return nil, nil
-	}
 	defer reportGroupFailures(ctx, command.ErrOrStderr(), client)()
 	store, err := reconciler.AdoptCluster(ctx, client.WithIncarnation(0), reconciler.AdoptionOptions{IsNewCluster: true})
 	if errors.Is(err, reconciler.ErrUnsupervised) {
+		command.PrintErrf("members, shards and settings cannot change, and no lost machine is replaced: %v\n", err)
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("the shards run, but have no configuration group and no users until leasekv adopt: %w", err)

@@ -10,27 +10,25 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
-func TestDrainRefusesClusterFileOfAnotherHistory(t *testing.T) {
+func TestDrainIgnoresTheLayoutsOfTheClusterFile(t *testing.T) {
 	d := newDeployment(t)
 	original := d.client.GetCluster()
 	d.startMachinesByName()
 	d.runCommand("init")
-	d.runCommand("drain", "a")
-	waitUntilHealthy(t, d.client)
-
-	// In this file, no machine is drained.
-	undoDrain := func(revision uint64) (string, error) {
-		layout := original.GetLayout(0)
+	// The first revision equals the leader's, and the second exceeds it.
+	for _, revision := range []uint64{1, 40, 0} {
+		d.runCommand("drain", "a")
+		waitUntilHealthy(t, d.client)
+		layout := original.GetLayout(0) // No machine is drained in it.
 		layout.Revision.Number, layout.Revision.LastNodeID = revision, layout.GetLastNodeID()
 		path := filepath.Join(t.TempDir(), "cluster.toml")
 		require.NoError(t, os.WriteFile(path, original.MergeLayouts(layout).Format(), 0o600))
-		return testcluster.RunCommand(t, "drain", "a", "--undo", "--config", path)
+		testcluster.RequireSuccess(t, "drain", "a", "--undo", "--config", path)
+
+		leader, err := d.client.WaitForLeader(testcluster.NewContext(t), 0)
+		require.NoError(t, err)
+		actual, err := d.client.FetchLayout(t.Context(), leader)
+		require.NoError(t, err)
+		require.False(t, actual.Nodes[0].IsDrained, "revision %d in the file", revision)
 	}
-	for _, revision := range []uint64{1, 4} {
-		output, err := undoDrain(revision)
-		require.Error(t, err, "revision %d: %s", revision, output)
-		require.Contains(t, output, "the cluster file is from another init, restore or recover")
-	}
-	output, err := undoDrain(0)
-	require.NoError(t, err, "an outdated file: %s", output)
 }

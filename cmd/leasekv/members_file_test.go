@@ -15,16 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-func TestMachineRebuildsATruncatedMembersFile(t *testing.T) {
-	testcluster.DisableAdoption(t)
-	rebuildTruncatedFile(t, "members.json")
-}
-
 func TestMachineRebuildsATruncatedDocument(t *testing.T) {
-	rebuildTruncatedFile(t, "configuration/document")
-}
-
-func rebuildTruncatedFile(t *testing.T, path string) {
 	d := newDeployment(t)
 	original, machines := d.client.GetCluster().Format(), d.startMachinesByName()
 	d.runCommand("init")
@@ -34,11 +25,11 @@ func rebuildTruncatedFile(t *testing.T, path string) {
 	current, err := d.client.DiscoverCluster(t.Context())
 	require.NoError(t, err)
 	d.client = d.client.WithCluster(current)
-	// From here on, only the members files name machine d.
+	// From here on, only the documents name machine d.
 	require.NoError(t, os.WriteFile(d.clusterFile, original, 0o600))
 	for _, name := range []string{"a", "d"} {
 		require.NoError(t, machines[name].Stop())
-		require.NoError(t, os.Truncate(filepath.Join(d.directory, name, path), 20))
+		require.NoError(t, os.Truncate(filepath.Join(d.directory, name, "configuration/document"), 20))
 		machines[name] = d.startMachine(name)
 		waitUntilHealthy(t, d.client)
 		requireKey(t, d.client, 1, "value")
@@ -133,10 +124,9 @@ func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
 	original.clusterFile = filepath.Join(d.directory, "original.toml")
 	require.NoError(t, os.WriteFile(original.clusterFile, d.client.GetCluster().Format(), 0o600))
 	waitForOrigin := func(name string) {
-		_, expected, err := d.client.FetchClusterAndOrigin(t.Context(), d.client.GetCluster().Nodes[0])
-		require.NoError(t, err)
-		require.NotNil(t, expected)
-		testcluster.WaitForValue(t, fmt.Sprint(*expected), func() string {
+		expected := d.client.DiscoverIncarnation(t.Context())
+		require.NotZero(t, expected)
+		testcluster.WaitForValue(t, fmt.Sprint(expected), func() string {
 			base, err := topology.LoadCluster(map[string]string{"retired": original.clusterFile, "spare": d.clusterFile}[name])
 			require.NoError(t, err)
 			directory := supervisor.Directory(filepath.Join(d.directory, name))

@@ -99,7 +99,9 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 			errors.Is(groupErr, errOutdatedAddresses)) {
 			return groupErr
 		}
-		client = store.GetClient()
+		if client = store.GetClient(); r.configured.Incarnation == client.GetDocument().Incarnation && r.configured.Incarnation != 0 {
+			r.configured = client.GetCluster() // Its members cannot be those of an earlier init.
+		}
 	}
 	plans, planClient, err := r.planRecovery(ctx, client)
 	if err != nil {

@@ -95,9 +95,6 @@ func (r *restoredConfiguration) configureCluster(ctx context.Context, client *ad
 
 // startGroup returns nil for nodes that run without a supervisor.
 func (r *restoredConfiguration) startGroup(ctx context.Context, client *adminclient.Client, layouts []topology.Layout) (*adminclient.DocumentStore, error) {
-	if !reconciler.IsAdoptionAutomatic() {
-		return nil, nil
-	}
 	defer reportGroupFailures(ctx, r.command.ErrOrStderr(), client)()
 	store, err := reconciler.AdoptCluster(ctx, client.WithIncarnation(0), reconciler.AdoptionOptions{IsNewCluster: true, Layouts: layouts})
 	if errors.Is(err, reconciler.ErrUnsupervised) {

@@ -26,6 +26,15 @@ func printProblemTable(output io.Writer, groups []health.Problems) error {
 func printHealthSummary(output io.Writer, status adminclient.ClusterStatus) error {
 	err := printProblemTable(output, status.ListProblems().GroupByMachine())
 	fmt.Fprintf(output, "\n%s\n", strings.Join(append(status.ComputeTolerance().Describe(), status.Group.Describe()...), "\n"))
+	if len(status.ListHistories()) == 0 {
+		return err
+	}
+	if status.Group == nil {
+		fmt.Fprintf(output, "warning: %v\n", adminclient.ErrNoGroup)
+	}
+	if incarnation, originErr := status.FindOrigin(); incarnation == 0 && originErr == nil {
+		fmt.Fprintln(output, "warning: release 0.1.0 has created the cluster without an incarnation: restore a backup into empty directories to give it one")
+	}
 	return err
 }
 

@@ -100,9 +100,8 @@ func TestConcurrentCommandsResumeAKilledAdoption(t *testing.T) {
 	_, err := c.getClient().InitializeCluster(testcluster.NewContext(t))
 	require.NoError(t, err)
 	require.NoError(t, c.getClient().WaitUntilServing(testcluster.NewContext(t)))
-	c.startMachines("m4")
-	c.requireSuccess("member", "move", "--from=m1", "m4=127.0.0.1")
 	assert.Contains(t, c.requireFailure("setting", "list"), "run leasekv adopt")
+	c.waitForOutput("warning: the cluster has no configuration group", "status")
 	finishLoad := c.startLoad()
 
 	planned, err := configuration.NewDocument(c.getClient().GetCluster(), "")
@@ -110,15 +109,15 @@ func TestConcurrentCommandsResumeAKilledAdoption(t *testing.T) {
 	held := planned.Group.Nodes[0]
 	require.NoError(t, supervisor.Directory(c.getPath(held.Machine)).HoldNode(held.ID))
 	killed := testcluster.StartCommand(t, c.addFile([]string{"adopt"})...)
-	testcluster.WaitForValue(t, "4", func() string { return fmt.Sprint(len(c.listPaths("*/configuration/document"))) })
+	testcluster.WaitForValue(t, "3", func() string { return fmt.Sprint(len(c.listPaths("*/configuration/document"))) })
 	killed.Kill()
 	require.NoError(t, supervisor.Directory(c.getPath(held.Machine)).ReleaseNode(held.ID))
 
 	second := testcluster.StartCommand(t, "adopt", "--config", c.getPath("first/cluster.toml"))
-	assert.Contains(t, c.requireSuccess("adopt"), "the configuration group runs on m2, m3, m4")
+	assert.Contains(t, c.requireSuccess("adopt"), "the configuration group runs on m1, m2, m3")
 	require.NoError(t, second.WaitForExit(testcluster.NewContext(t)))
 	assert.Regexp(t, `COMMAND\n1 +done +3/3 +adopt\n$`, c.requireSuccess("plan", "list"))
-	c.requireMachines("m2", "m3", "m4")
+	c.requireMachines(firstMachines...)
 	for _, shard := range c.openStore().GetClient().GetDocument().Shards {
 		assert.EqualValues(t, configuration.FirstEpoch, shard.Layout.GroupEpoch)
 	}

@@ -183,8 +183,7 @@ func TestTLSConnectionOutlastsEveryReplacementOfItsGateway(t *testing.T) {
 
 func TestReloadStopsAGatewayThatNoneReplaces(t *testing.T) {
 	t.Parallel()
-	testcluster.DisableAdoption(t) // Otherwise the file has no effect.
-	clusterFile, machines := startMachines(t, 1, false)
+	clusterFile, machines := startEmptyMachines(t, 1, false) // After init, the file has no effect.
 	cluster := loadCluster(t, clusterFile)
 	for _, port := range []int{testcluster.ReservePorts(t, 3), 0} {
 		processID := waitForNewProcess(t, cluster, "m1", 0)

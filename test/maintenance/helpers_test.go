@@ -93,6 +93,13 @@ func startMachine(t *testing.T, clusterFile, name string, extraArguments ...stri
 // startMachines runs and initializes a cluster on three machines, with the default timing.
 func startMachines(t *testing.T, shardCount int, usesTLS bool) (clusterFile string, machines map[string]*supervisor.Process) {
 	t.Helper()
+	clusterFile, machines = startEmptyMachines(t, shardCount, usesTLS)
+	testcluster.RequireSuccess(t, "init", "--config", clusterFile)
+	return clusterFile, machines
+}
+
+func startEmptyMachines(t *testing.T, shardCount int, usesTLS bool) (clusterFile string, machines map[string]*supervisor.Process) {
+	t.Helper()
 	clusterFile, machines = filepath.Join(t.TempDir(), "first.toml"), map[string]*supervisor.Process{}
 	content := testcluster.RequireSuccess(t, "config", "--replicas=3", fmt.Sprint("--shards=", shardCount), fmt.Sprint("--tls=", usesTLS),
 		fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 3*shardCount+2)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
@@ -103,7 +110,6 @@ func startMachines(t *testing.T, shardCount int, usesTLS bool) (clusterFile stri
 	for _, name := range loadCluster(t, clusterFile).GetMachineNames() {
 		machines[name] = startMachine(t, clusterFile, name)
 	}
-	testcluster.RequireSuccess(t, "init", "--config", clusterFile)
 	return clusterFile, machines
 }
 

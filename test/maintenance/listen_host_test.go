@@ -10,6 +10,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 func TestRecoverKeepsListenHostsDespiteAnOutdatedClusterFile(t *testing.T) {
@@ -38,7 +39,11 @@ func TestMachineBindsTheListenHostOfItsOwnClusterFile(t *testing.T) {
 	own := loadCluster(t, firstFile)
 	outdated := own.GetLayout(0).GetNextRevision()
 	outdated.Nodes[2].ListenHost, own.Machines[2].ListenHost = "127.0.0.2", "127.0.0.1"
-	require.NoError(t, own.MergeLayouts(outdated).SaveMembersFile(filepath.Join(filepath.Dir(firstFile), "m3", "members.json")))
+	cache := supervisor.Directory(filepath.Join(filepath.Dir(firstFile), "m3")).GetDocumentCache()
+	document, err := cache.LoadDocument()
+	require.NoError(t, err)
+	document.Shards[0].Layout = outdated
+	require.NoError(t, cache.SaveDocument(document))
 	require.NoError(t, os.WriteFile(firstFile, own.Format(), 0o600))
 	listener, err := net.Listen("tcp", outdated.Nodes[2].GetListenAddress(outdated.Nodes[2].AdminPort))
 	require.NoError(t, err)

@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func TestDrainKeepsAddressesDespiteAnOutdatedClusterFile(t *testing.T) {
@@ -53,29 +52,4 @@ func TestMachineStartsAlthoughItsRemovedNodeCannotBind(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	startMachine(t, firstFile, "m3")
-}
-
-func TestLearnerGivesUpPortsThatAnotherShardHasTaken(t *testing.T) {
-	testcluster.DisableAdoption(t)
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: topology.ProfileDefault})
-	directory, port := "--data-dir="+string(cluster.Directory), testcluster.ReservePorts(t, 1)
-	leaders := []topology.Node{cluster.WaitForLeader(0), cluster.WaitForLeader(1)}
-	for _, leader := range leaders {
-		waitForAllVoters(t, cluster, leader)
-	}
-	// Neither leader learns of the other's change before it has appended its own.
-	testcluster.RequireSuccess(t, "fault", "disk", "--stall", "--all", directory)
-	for shard, leader := range leaders {
-		next := cluster.Topology.GetLayout(shard).GetNextRevision()
-		next.Nodes = append(next.Nodes, topology.Node{
-			ID: raft.NodeID(7 + shard), Machine: "m4", Host: "127.0.0.1", ClientPort: port, PeerPort: port + 1, AdminPort: port + 2, IsLearner: true,
-		})
-		require.NoError(t, cluster.Admin.ChangeLayout(t.Context(), leader, next))
-	}
-	testcluster.RequireSuccess(t, "fault", "heal", directory)
-	testcluster.WaitForValue(t, "8", func() string { return fmt.Sprint(len(loadCluster(t, cluster.Directory.GetClusterFile()).Nodes)) })
-	expectRefusal(t, "port collision with node 7", "member", "resume", directory)
-	_, isMember := loadCluster(t, cluster.Directory.GetClusterFile()).FindNode(8)
-	require.False(t, isMember)
 }

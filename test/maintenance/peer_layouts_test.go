@@ -80,7 +80,7 @@ func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
 			expectRefusal(t, "start the missing nodes", "recover", "--config", firstFile, "--force")
 			discovered, err := client.DiscoverCluster(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, first.Nodes, discovered.Nodes, "empty nodes must relay no layout before recover --force with a file that lists its members")
+			require.Equal(t, first.Nodes, discovered.Nodes, "the wiped machines must take no document before recover --force with a file that lists its members")
 
 			if command == "recover" {
 				testcluster.WaitUntil(t, func() error {
@@ -137,7 +137,7 @@ func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
 	require.NoError(t, os.WriteFile(firstFile, first.Format(), 0o600))
 	machines["m4"] = startMachine(t, clusterFile, "m4", "--join")
 	testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from=m3", "m4=127.0.0.1")
-	current, client := loadCluster(t, clusterFile), adminclient.NewClient(first)
+	current := loadCluster(t, clusterFile)
 	require.NoError(t, machines["m2"].Stop())
 	delete(machines, "m2")
 	syncSurvivorLog(t, current, "m4")
@@ -156,11 +156,6 @@ func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
 		return nil
 	})
 	expectRefusal(t, expected, "recover", "--config", firstFile, "--force")
-	// A layout that the empty nodes report is not part of firstFile.
-	inventory, err := client.GetInventory(t.Context(), current.GetMachineNodes("m4")[0])
-	require.NoError(t, err)
-	require.True(t, client.RelayPeerLayouts(t.Context(), inventory.Status.GetHistory().Origin))
-	expectRefusal(t, expected, "recover", "--config", firstFile, "--force")
 	output := testcluster.RequireSuccess(t, "recover", "--config", firstFile, "--force", "--remove-unreachable")
 	require.Contains(t, output, "from the log of node 4")
 	require.NotContains(t, output, "will have only")
@@ -171,7 +166,9 @@ func TestRecoverFromAListedNodeRequiresTheVotersThatItsLogHasRemoved(t *testing.
 	t.Parallel()
 	clusterFile, machines := startMachines(t, 1, false)
 	firstFile := filepath.Join(t.TempDir(), "first.toml")
-	require.NoError(t, os.WriteFile(firstFile, loadCluster(t, clusterFile).Format(), 0o600))
+	require.NoError(t, os.WriteFile(firstFile, loadCluster(t, clusterFile).WithIncarnation(0).Format(), 0o600))
+	incarnationFile := filepath.Join(t.TempDir(), "incarnation.toml")
+	require.NoError(t, os.WriteFile(incarnationFile, loadCluster(t, clusterFile).Format(), 0o600))
 	machines["m4"] = startMachine(t, clusterFile, "m4", "--join")
 	testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from=m3", "m4=127.0.0.1")
 	current := loadCluster(t, clusterFile)
@@ -187,7 +184,8 @@ func TestRecoverFromAListedNodeRequiresTheVotersThatItsLogHasRemoved(t *testing.
 	startMachine(t, currentFile, "m4")
 
 	expectRefusal(t, "voters of that file (3) do not respond", "recover", "--config", firstFile, "--force")
-	require.Contains(t, testcluster.RequireSuccess(t, "recover", "--config", clusterFile, "--force"), "from the log of node 1")
+	// This file is as old, but its incarnation rules out an earlier init.
+	require.Contains(t, testcluster.RequireSuccess(t, "recover", "--config", incarnationFile, "--force"), "from the log of node 1")
 }
 
 // Only the empty nodes of shard 0 hear from the members of shard 1, none of which the first cluster file lists.

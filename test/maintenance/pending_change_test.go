@@ -12,49 +12,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-func TestPlanIncludesTheUncommittedStepOfAnInterruptedCommand(t *testing.T) {
-	testcluster.DisableAdoption(t)
-	t.Parallel()
-	ctx, cluster := testcluster.NewContext(t), testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
-	leader, interrupted := cluster.WaitForLeader(0), cluster.Topology.GetLayout(0).GetNextRevision()
-	interrupted.Nodes[2].IsDrained = true
-	testcluster.RequireSuccess(t, "fault", "disk", "--delay=400ms", "--all", "--data-dir="+string(cluster.Directory))
-	testcluster.WaitUntil(t, func() error { return cluster.Admin.ChangeLayout(ctx, leader, interrupted) })
-
-	operator, err := member.NewOperator(ctx, cluster.Admin, member.Options{Parallelism: 1, OnProgress: func(line string) { t.Log(line) }})
-	require.NoError(t, err)
-	plan := member.NewPlan(operator.GetCluster())
-	require.NoError(t, plan.DrainMachine(interrupted.Nodes[1].Machine, true))
-	require.NoError(t, operator.ApplyPlan(ctx, plan))
-	nodes := operator.GetCluster().Nodes
-	require.True(t, nodes[1].IsDrained && nodes[2].IsDrained, "nodes %+v", nodes)
-}
-
-func TestChangeContinuesALateStepOfItsInterruptedRun(t *testing.T) {
-	testcluster.DisableAdoption(t)
-	t.Parallel()
-	ctx, cluster := testcluster.NewContext(t), testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
-	machine, port := topology.NewLocalMachines(4)[3], testcluster.ReservePorts(t, 1)
-	late := cluster.Topology.GetLayout(0).GetNextRevision()
-	late.Nodes = append(late.Nodes, topology.Node{
-		ID: 9, Replica: 3, Machine: machine.Name, Host: machine.Host, ClientPort: port, PeerPort: port + 1, AdminPort: port + 2, IsLearner: true, Replaces: 3,
-	})
-	sendLateStep := sync.OnceFunc(func() {
-		testcluster.WaitUntil(t, func() error { return cluster.Admin.ChangeLayout(ctx, cluster.WaitForLeader(0), late) })
-	})
-
-	operator, err := member.NewOperator(ctx, cluster.Admin, member.Options{Parallelism: 1, OnProgress: func(line string) { t.Log(line) }})
-	require.NoError(t, err)
-	require.NoError(t, operator.ApplyChange(ctx, func(plan *member.Plan) error {
-		sendLateStep()
-		plan.BasePort = port
-		return plan.ReplaceNode(3, machine)
-	}))
-	require.Equal(t, []raft.NodeID{1, 2, 9}, operator.GetCluster().GetLayout(0).ListVoters())
-}
 
 // The command must still be examining the quorum when its context expires.
 func TestChangeIsNotRefusedOnOneObservation(t *testing.T) {

@@ -13,8 +13,10 @@ func TestUpgradedClusterIsAdoptedUnderLoad(t *testing.T) {
 	c.requireSuccess(released, "member", "remove", "--node=5")
 	upgradeAllMachinesAtOnce(c, current)
 	load := startLoad(c)
-	_, err := c.runCommand(current, "shard", "resize", "9")
-	require.ErrorContains(t, err, "has no configuration group")
+	for _, arguments := range [][]string{{"shard", "resize", "9"}, {"member", "add", "--shard=0", "m5"}, {"drain", "m1"}} {
+		_, err := c.runCommand(current, arguments...)
+		require.ErrorContains(t, err, "has no configuration group: run leasekv adopt")
+	}
 	c.requireSuccess(current, "adopt")
 	c.requireSuccess(current, "member", "add", "--shard=0", "m5")
 	c.requireSuccess(current, "shard", "move", "--slots=0-99", "--to=1")

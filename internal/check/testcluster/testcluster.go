@@ -48,7 +48,6 @@ func Start(t testing.TB, options Options) *Cluster {
 	cluster, err := launcher.LaunchCluster(NewContext(t), launcher.Options{
 		Executable: executable, Directory: directory, ShardCount: cmp.Or(options.ShardCount, 1), ReplicaCount: cmp.Or(options.ReplicaCount, 3),
 		Profile: cmp.Or(options.Profile, topology.ProfileFixedSecond), UsesTLS: options.UsesTLS, DisableFaults: options.DisableFaults, Arguments: options.Arguments,
-		Environment: listAdoptionVariables(t),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() }) // Tests that depend on the exit status call Process.Stop.
@@ -92,7 +91,7 @@ func logNodeOutput(t testing.TB, directory supervisor.Directory) {
 func StartCommand(t testing.TB, arguments ...string) *supervisor.Process {
 	t.Helper()
 	command := exec.Command(GetBinary(t), arguments...)
-	command.Env = append(append(command.Environ(), FormatStateVariable(t)), listAdoptionVariables(t)...)
+	command.Env = append(command.Environ(), FormatStateVariable(t))
 	process, err := supervisor.StartCommand(command)
 	require.NoError(t, err)
 	stopOnCleanup(t, process, arguments...)

@@ -13,7 +13,7 @@ type EpochStart struct {
 	Members raft.Membership `json:"members"`
 	// Fenced lists the nodes whose other directories the epoch supersedes.
 	Fenced []raft.NodeID `json:"fenced,omitempty"`
-	// Dropped lists the nodes that a recover removes, which the seed's log may lack. It requires Inventory.AcceptsDroppedMembers.
+	// Dropped lists the nodes that a recover removes, which the seed's log may lack.
 	Dropped raft.Membership `json:"dropped,omitempty"`
 	// FeatureVersion is the lowest with which the epoch starts. The seed must support raft.FeatureVersionCorrections.
 	FeatureVersion raft.FeatureVersion `json:"feature_version,omitempty"`

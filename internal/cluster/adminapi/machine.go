@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -25,6 +26,8 @@ type MachineStatus struct {
 	ClusterID string    `json:"cluster_id"`
 	Name      string    `json:"name"`
 	Disk      DiskSpace `json:"disk"`
+	// Nodes holds a few of those that the machine runs, for a client whose cluster file lists none of them.
+	Nodes []topology.Node `json:"nodes,omitempty"`
 	// Gateway is nil without gateway_port.
 	Gateway *GatewayStatus `json:"gateway,omitempty"`
 	// HasGroupLeader is nil without a configuration group.

@@ -18,16 +18,12 @@ const (
 	StopPath        = "/v1/stop"
 	// RestartMarkPath answers GET with a RestartMark, which POST replaces.
 	RestartMarkPath = "/v1/restart-mark"
-	// RelayLayoutsPath takes a RelayLayoutsRequest.
-	RelayLayoutsPath = "/v1/members/relay"
 )
 
 type LayoutResponse struct {
 	topology.LayoutSet
-	// Origin is nil from an empty node, and from a node of a release without histories.
+	// Origin is nil from an empty node.
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
-	// RelayedOrigin is the origin of the layouts that an empty node has added after a RelayLayoutsRequest, or 0.
-	RelayedOrigin raft.HistoryID `json:"relayed_origin_id,omitzero"`
 	// DocumentRevision is that of the node's configuration document, if it has one.
 	DocumentRevision configuration.Revision `json:"document_revision,omitzero"`
 	PeerReport
@@ -51,12 +47,6 @@ type ConnectedPeer struct {
 type PeerLayout struct {
 	Origin raft.HistoryID  `json:"origin_id"`
 	Layout topology.Layout `json:"layout"`
-}
-
-// RelayLayoutsRequest makes a node list the PeerLayouts of Origin among the changed layouts, while it is empty
-// and those peers are connected. The node's own view stays as it is.
-type RelayLayoutsRequest struct {
-	Origin raft.HistoryID `json:"origin_id"`
 }
 
 // QuorumRequest asks a leader to append an empty entry, and to wait until RequiredCount of Voters have synced it.

@@ -19,8 +19,7 @@ type NodeStatus struct {
 	Loop             eventloop.Stats `json:"loop"`
 	Metrics          NodeMetrics     `json:"metrics"`
 	Conditions       Conditions      `json:"conditions,omitzero"`
-	// InstanceID is random for each process, whereas a ProcessID repeats in containers. It is empty
-	// from a release that does not serve QuorumPath.
+	// InstanceID is random for each process, whereas a ProcessID repeats in containers.
 	InstanceID string `json:"instance_id,omitempty"`
 	// IsStopping is true from SIGTERM until the exit.
 	IsStopping bool `json:"is_stopping,omitempty"`

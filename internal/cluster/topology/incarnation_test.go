@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,17 +33,25 @@ func TestSaveIncarnationKeepsTheRestOfTheFile(t *testing.T) {
 	require.ErrorContains(t, err, "16 hexadecimal digits")
 }
 
-func TestMembersFileKeepsOnlyItsOwnUnconfirmedLayouts(t *testing.T) {
+func writeMembersFile(t *testing.T, set LayoutSet) (path string) {
+	path = filepath.Join(t.TempDir(), "members.json")
+	data, err := json.Marshal(set)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func TestMembersFileOfAnEarlierReleaseKeepsItsUnconfirmedLayouts(t *testing.T) {
 	base, err := GenerateCluster(Plan{ShardCount: 2})
 	require.NoError(t, err)
-	path, learned := filepath.Join(t.TempDir(), "members.json"), base.GetLayout(1).GetNextRevision()
-	require.NoError(t, base.MergeLayouts(learned).WithIncarnation(1).SaveMembersFile(path))
-	merged, err := base.MergeLayouts(base.GetLayout(0).GetNextRevision()).MergeMembersFile(path)
+	learned := base.GetLayout(1).GetNextRevision()
+	merged, err := base.MergeLayouts(base.GetLayout(0).GetNextRevision()).MergeMembersFile(writeMembersFile(t, base.WithIncarnation(1).NewLayoutSet([]Layout{learned})))
 	require.NoError(t, err)
 	require.Equal(t, []Layout{learned}, merged.ListChangedLayouts())
 
-	require.NoError(t, merged.AdoptIncarnation(2).SaveMembersFile(path))
-	actual, err := base.MergeMembersFile(path)
+	set := base.WithIncarnation(2).NewLayoutSet(nil)
+	set.UnconfirmedLayouts = []Layout{learned}
+	actual, err := base.MergeMembersFile(writeMembersFile(t, set))
 	require.NoError(t, err)
 	require.Equal(t, []Revision{{}, learned.Revision}, actual.Revisions)
 	require.Empty(t, actual.ListChangedLayouts())

@@ -31,8 +31,8 @@ func TestLayoutSurvivesTheLogAndBothFiles(t *testing.T) {
 		t.Errorf("expected %+v, actual %+v and error %v", layout, actual, err)
 	}
 	expected, directory := first.MergeLayouts(layout), t.TempDir()
-	clusterFile, membersFile := filepath.Join(directory, "cluster.toml"), filepath.Join(directory, "members.json")
-	for _, err := range []error{os.WriteFile(clusterFile, first.Format(), 0o600), expected.UpdateClusterFile(clusterFile), expected.SaveMembersFile(membersFile)} {
+	clusterFile, membersFile := filepath.Join(directory, "cluster.toml"), writeMembersFile(t, expected.NewLayoutSet(expected.ListChangedLayouts()))
+	for _, err := range []error{os.WriteFile(clusterFile, first.Format(), 0o600), expected.UpdateClusterFile(clusterFile)} {
 		require.NoError(t, err)
 	}
 	if actual, err := LoadCluster(clusterFile); !reflect.DeepEqual(actual, expected) {

@@ -71,8 +71,8 @@ func (c *Cluster) MergeLayoutsOfIncarnation(incarnation raft.HistoryID, layouts 
 // ErrDamagedMembersFile reports a members file that cannot be decoded.
 var ErrDamagedMembersFile = errors.New("the content is damaged")
 
-// MergeMembersFile merges the layouts that SaveMembersFile wrote to path, if it exists. Their incarnation
-// takes precedence, because the machine's cluster file may be from before a restore.
+// MergeMembersFile merges the layouts that a release up to 0.5.0 wrote to path before its cluster was adopted, if it exists.
+// Their incarnation takes precedence, because the machine's cluster file may be from before a restore.
 func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
 	set, err := readMembersFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -112,22 +112,6 @@ func (c *Cluster) AppendMachines(machines []Machine) *Cluster {
 	extended := *c
 	extended.Machines = slices.Concat(c.Machines, machines)
 	return &extended
-}
-
-// SaveMembersFile replaces the file at path with the changed layouts. Of the unconfirmed ones it keeps those that
-// the file already holds, so those of a wrong cluster file end with that file.
-func (c *Cluster) SaveMembersFile(path string) error {
-	set := c.NewLayoutSet(c.ListChangedLayouts())
-	set.Machines = c.Machines
-	previous, _ := readMembersFile(path) // A missing or damaged file holds no layouts.
-	set.UnconfirmedLayouts = slices.DeleteFunc(slices.Concat(previous.Layouts, previous.UnconfirmedLayouts), func(layout Layout) bool {
-		return !c.IsUnconfirmed(layout.Shard) || layout.Revision != c.Revisions[layout.Shard]
-	})
-	data, err := json.Marshal(set)
-	if err != nil {
-		return err
-	}
-	return replaceFile(path, data)
 }
 
 // UpdateClusterFile merges the layouts of c, and the shard count of its document, into the cluster file at path. It keeps the file's

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
@@ -23,9 +22,7 @@ type handler struct {
 	// routeRoles holds the patterns that need less than security.RoleAdmin.
 	routeRoles map[string]security.Role
 	guard      *httpguard.Guard // nil unless the cluster is secured
-	// relayRequest is the last request to adminapi.RelayLayoutsPath, or nil.
-	relayRequest atomic.Pointer[adminapi.RelayLayoutsRequest]
-	polls        pollRecord
+	polls      pollRecord
 }
 
 // NewHandler returns the routes of an admin port, without its listener.

@@ -37,10 +37,6 @@ func (h *handler) addMemberRoutes() {
 	h.routes.Handle("POST "+adminapi.RebalancePath, HandleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error { return h.Members.ReturnLeadership(ctx) }))
 	h.routes.Handle("POST "+adminapi.QuorumPath, HandleCommand(h.Members.VerifyQuorum))
 	h.routes.Handle("POST "+adminapi.ReleaseStopPath, HandleCommand(h.Members.ReleaseStop))
-	h.routes.Handle("POST "+adminapi.RelayLayoutsPath, HandleCommand(func(_ context.Context, request adminapi.RelayLayoutsRequest) error {
-		h.relayRequest.Store(&request)
-		return nil
-	}))
 	h.routes.Handle("POST "+adminapi.StopPath, HandleCommand(func(context.Context, adminapi.EmptyBody) error {
 		h.Members.StopNode()
 		return nil
@@ -48,13 +44,11 @@ func (h *handler) addMemberRoutes() {
 }
 
 func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request) {
-	// origin is read before the relayed layouts, so that they never appear under the origin of data that arrives meanwhile.
 	cluster, origin, query := h.Members.GetCluster(), h.Members.GetOrigin(), request.URL.Query()
 	if origin != nil {
 		cluster = cluster.AdoptIncarnation(*origin)
 	}
 	var layouts []topology.Layout
-	var relayedOrigin raft.HistoryID
 	if query.Has("shard") {
 		shard, err := strconv.Atoi(query.Get("shard"))
 		if err != nil || shard < 0 || shard >= cluster.ShardCount {
@@ -62,10 +56,10 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 			return
 		}
 		layouts = append(layouts, cluster.GetLayout(shard))
-	} else if cluster, relayedOrigin = h.mergeRelayedLayouts(request.Context(), cluster); query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
+	} else if query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
 		layouts = cluster.ListChangedLayouts()
 	}
-	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: origin, RelayedOrigin: relayedOrigin}
+	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: origin}
 	if h.Configuration != nil {
 		response.DocumentRevision = h.Configuration.GetRevision()
 	}
@@ -77,24 +71,4 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	writeJSON(writer, http.StatusOK, response)
-}
-
-// mergeRelayedLayouts returns cluster, merged with the layouts that relayRequest selects, and their origin. That is 0 if none is newer.
-func (h *handler) mergeRelayedLayouts(ctx context.Context, cluster *topology.Cluster) (*topology.Cluster, raft.HistoryID) {
-	request := h.relayRequest.Load()
-	if request == nil || h.Members.GetOrigin() != nil {
-		return cluster, 0
-	}
-	report, _ := h.Members.GetPeerReport(ctx) // After an error, report is empty.
-	var layouts []topology.Layout
-	for _, stated := range report.PeerLayouts {
-		if stated.Origin == request.Origin {
-			layouts = append(layouts, stated.Layout)
-		}
-	}
-	adopted := cluster.AdoptIncarnation(request.Origin)
-	if merged := adopted.MergeLayouts(layouts...); merged != adopted {
-		return merged, request.Origin
-	}
-	return cluster, 0
 }

@@ -36,14 +36,14 @@ func (c *Client) GetGroupClient() *Client {
 
 // DiscoverClient is DiscoverCluster, and also applies the newest document of the nodes that it has asked.
 func (c *Client) DiscoverClient(ctx context.Context) (*Client, error) {
-	view, err := c.sampleViews(ctx, c.cluster.Nodes)
+	view, err := c.discoverView(ctx)
 	return c.applyView(ctx, view, err)
 }
 
 // DiscoverInitializedClient is DiscoverClient, but fails if the cluster has an incarnation, and only nodes without data
 // and without a document respond. They do not show whether it has a configuration group.
 func (c *Client) DiscoverInitializedClient(ctx context.Context) (*Client, error) {
-	view, err := c.sampleViews(ctx, c.cluster.Nodes)
+	view, err := c.discoverView(ctx)
 	client, err := c.applyView(ctx, view, err)
 	if err == nil && client.document == nil && c.cluster.Incarnation != 0 && *view.origin == 0 {
 		err = errors.New("only nodes without data respond, so the configuration of the cluster is unknown")
@@ -51,7 +51,7 @@ func (c *Client) DiscoverInitializedClient(ctx context.Context) (*Client, error)
 	return client, err
 }
 
-// applyView takes the results of sampleViews.
+// applyView takes the results of discoverView.
 func (c *Client) applyView(ctx context.Context, view clusterView, err error) (*Client, error) {
 	client := c.WithCluster(view.cluster)
 	for _, holder := range view.documentHolders {

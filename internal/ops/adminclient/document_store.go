@@ -17,7 +17,7 @@ import (
 
 var (
 	// ErrNoGroup means that the cluster has not been adopted.
-	ErrNoGroup = errors.New("the cluster has no configuration group: run leasekv adopt")
+	ErrNoGroup = errors.New("the cluster has no configuration group: run leasekv adopt, once every node runs under leasekv machine")
 	// ErrGroupUnavailable means that no node of the configuration group has confirmed its leadership.
 	ErrGroupUnavailable = errors.New("the configuration group has no leader")
 )

@@ -33,14 +33,8 @@ func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
 // FetchCluster returns the client's cluster, merged with the newer layouts that node knows. Without an incarnation
 // it accepts those of a foreign directory too, so a caller that stores the result uses DiscoverCluster.
 func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
-	cluster, _, err := c.FetchClusterAndOrigin(ctx, node)
-	return cluster, err
-}
-
-// FetchClusterAndOrigin is FetchCluster, and also returns the origin of node's data, or nil if node is empty.
-func (c *Client) FetchClusterAndOrigin(ctx context.Context, node topology.Node) (*topology.Cluster, *raft.HistoryID, error) {
 	view, err := c.fetchNewerLayouts(ctx, node)
-	return view.cluster, view.origin, err
+	return view.cluster, err
 }
 
 // FetchShard is FetchCluster for the layout of node's own shard.
@@ -53,8 +47,6 @@ func (c *Client) FetchShard(ctx context.Context, node topology.Node) (*topology.
 type clusterView struct {
 	cluster *topology.Cluster
 	origin  *raft.HistoryID
-	// relayedOrigin is LayoutResponse.RelayedOrigin.
-	relayedOrigin raft.HistoryID
 	// documentHolders lists the nodes that have a configuration document, the newest first. documentRevision is that of a single node.
 	documentHolders  []topology.Node
 	documentRevision configuration.Revision
@@ -70,9 +62,9 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 		return clusterView{}, err
 	}
 	// The view of a node follows the origin of its data with a delay.
-	response.Incarnation = *cmp.Or(response.Origin, new(cmp.Or(response.RelayedOrigin, response.Incarnation)))
+	response.Incarnation = *cmp.Or(response.Origin, &response.Incarnation)
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
-	view := clusterView{cluster: cluster, origin: response.Origin, relayedOrigin: response.RelayedOrigin, documentRevision: response.DocumentRevision}
+	view := clusterView{cluster: cluster, origin: response.Origin, documentRevision: response.DocumentRevision}
 	if view.documentRevision.Epoch != 0 {
 		view.documentHolders = []topology.Node{node}
 	}
@@ -82,14 +74,8 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
 // no node responds, or after ErrOtherIncarnation, it returns the client's cluster and an error.
 func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
-	cluster, _, err := c.DiscoverRelayedCluster(ctx)
-	return cluster, err
-}
-
-// DiscoverRelayedCluster is DiscoverCluster, and also reports whether the result includes layouts from RelayPeerLayouts.
-func (c *Client) DiscoverRelayedCluster(ctx context.Context) (cluster *topology.Cluster, isRelayed bool, err error) {
-	view, err := c.sampleViews(ctx, c.cluster.Nodes)
-	return view.cluster, view.relayedOrigin != 0, err
+	view, err := c.discoverView(ctx)
+	return view.cluster, err
 }
 
 // ErrOtherIncarnation means that nodes with data respond, and none of them has the incarnation of the client's cluster.
@@ -162,17 +148,15 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterVi
 		}
 	}
 	expected, err := counts.SelectOrigin()
-	var relayedOrigin raft.HistoryID
 	var documentHolders []topology.Node
 	slices.SortStableFunc(views, func(a, b clusterView) int { return b.documentRevision.Compare(a.documentRevision) })
 	for _, view := range views {
 		documentHolders = append(documentHolders, view.documentHolders...)
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
-			merged = merged.MergeLayoutsOfIncarnation(cmp.Or(expected, view.relayedOrigin, view.cluster.Incarnation), view.cluster.ListChangedLayouts())
-			relayedOrigin = cmp.Or(relayedOrigin, view.relayedOrigin)
+			merged = merged.MergeLayoutsOfIncarnation(cmp.Or(expected, view.cluster.Incarnation), view.cluster.ListChangedLayouts())
 		}
 	}
-	return clusterView{cluster: merged, origin: &expected, relayedOrigin: relayedOrigin, documentHolders: documentHolders}
+	return clusterView{cluster: merged, origin: &expected, documentHolders: documentHolders}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.

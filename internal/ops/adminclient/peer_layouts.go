@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -59,33 +58,6 @@ func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node)
 func (c *Client) WithPeerLayouts(ctx context.Context) *Client {
 	client, _ := c.DiscoverPeerLayouts(ctx, c.cluster.Nodes)
 	return client
-}
-
-// RelayPeerLayouts makes each empty node report the newer layouts that peers of origin have stated to it,
-// so that supervisors adopt them. It returns false if no node has accepted, as when none knows such a layout.
-func (c *Client) RelayPeerLayouts(ctx context.Context, origin raft.HistoryID) bool {
-	var isAccepted atomic.Bool
-	_ = ForEachNode(c.cluster.Nodes, func(node topology.Node) error { // A node may be down, or of a build without the route.
-		var response adminapi.LayoutResponse
-		if err := c.sendQuery(ctx, node, adminapi.MembersPath+"?peers", &response); err != nil {
-			return err
-		}
-		revisions := map[int]uint64{}
-		for _, layout := range response.Layouts {
-			revisions[layout.Shard] = layout.Revision.Number
-		}
-		if !slices.ContainsFunc(response.PeerLayouts, func(stated adminapi.PeerLayout) bool {
-			return stated.Origin == origin && stated.Layout.Revision.Number > revisions[stated.Layout.Shard]
-		}) {
-			return nil
-		}
-		err := c.sendCommand(ctx, node, adminapi.RelayLayoutsPath, adminapi.RelayLayoutsRequest{Origin: origin})
-		if err == nil {
-			isAccepted.Store(true)
-		}
-		return err
-	})
-	return isAccepted.Load()
 }
 
 // CheckStatedMembers returns an error if stated, a result of DiscoverPeerLayouts, has a node that the cluster of c lacks.

@@ -73,7 +73,6 @@ func formatIDs(members []Member) string {
 func mergeLeaderships(members []Member) (merged replica.Leadership) {
 	for _, member := range members {
 		merged = merged.MergeLeadership(member.Inventory.Leadership)
-		merged.HasLeader = merged.HasLeader || member.Inventory.Status.Leader != raft.None
 	}
 	return merged
 }

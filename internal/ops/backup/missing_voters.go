@@ -17,7 +17,7 @@ const (
 	voterPollInterval = 500 * time.Millisecond
 )
 
-// StartMissingVoters takes a result of PlanRecovery. If a plan lacks voters, it passes the layouts of the surviving data
+// StartMissingVoters takes a result of PlanRecovery. If a plan lacks voters, it passes the configuration document of the survivors
 // to the supervisors of wiped machines, and returns new plans once the voters respond or voterStartTimeout elapses.
 // It needs the operator's consent, because those machines cannot tell a survivor from a machine of an earlier init.
 // That consent covers only the members of reported, which is configured with its nodes' own layouts, but not their peers' statements.
@@ -31,13 +31,21 @@ func StartMissingVoters(ctx context.Context, client *adminclient.Client, configu
 			blockedIndexes = append(blockedIndexes, index)
 		}
 	}
-	if len(blockedIndexes) == 0 {
+	if len(blockedIndexes) == 0 || client.GetDocument() == nil {
 		return plans, nil
 	}
 	current := client.WithCluster(cluster)
 	origin, originErr := current.GetClusterStatus(ctx).FindOrigin()
 	blockedIndexes = slices.DeleteFunc(blockedIndexes, func(index int) bool { return originErr != nil || plans[index].Seed.getHistory().Origin != origin })
-	if len(blockedIndexes) == 0 || !current.RelayPeerLayouts(ctx, origin) {
+	var machines []string
+	for _, index := range blockedIndexes {
+		for _, member := range plans[index].listUnreachable() {
+			machines = append(machines, member.Node.Machine)
+		}
+	}
+	// Only those machines get the document, because this recover may be abandoned.
+	formerNodes := current.FetchUnlistedNodes(ctx, slices.Compact(slices.Sorted(slices.Values(machines))))
+	if remaining, _ := current.OfferDocument(ctx, formerNodes, client.GetDocument()); len(remaining) == len(formerNodes) {
 		return plans, nil
 	}
 	hasObstacle := func(index int) bool { return plans[index].Obstacle != nil }

@@ -322,9 +322,6 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Clien
 
 // listDroppedMembers returns adminapi.EpochStart.Dropped for the epoch of next.
 func (p *RecoveryPlan) listDroppedMembers(next topology.Layout) raft.Membership {
-	if !p.Seed.Inventory.AcceptsDroppedMembers {
-		return nil
-	}
 	dropped := p.survey.layout
 	dropped.Nodes = listNodes(filterMembers(p.Members, func(member *Member) bool { return next.FindNode(member.Node.ID) == nil }))
 	dropped.Nodes = dropped.Nodes[:min(len(dropped.Nodes), raft.MaxMemberCount)]

@@ -3,16 +3,11 @@ package member
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-var errPortCollision = errors.New("port collision")
 
 // fetchListenHosts omits learners, whose listen_host may be unusable.
 func (o *Operator) fetchListenHosts(ctx context.Context) map[string]string {
@@ -44,50 +39,4 @@ func (o *Operator) preserveAddresses(ctx context.Context, leader topology.Node, 
 		}
 	}
 	return nil
-}
-
-// checkPorts returns errPortCollision, as a permanent error, if the node id is a learner that must give up
-// its ports. Concurrent commands for different shards can choose the same ones. A voter keeps them, or else the lower ID.
-func (o *Operator) checkPorts(ctx context.Context, leader topology.Node, id raft.NodeID) error {
-	node, _ := o.GetCluster().FindNode(id)
-	if !node.IsLearner {
-		return nil
-	}
-	cluster, err := o.getClient().FetchCluster(ctx, leader)
-	if err != nil {
-		return err
-	}
-	for _, other := range cluster.Nodes {
-		if node.SharesPort(other) && (!other.IsLearner || other.ID < id) {
-			return adminclient.MarkPermanent(fmt.Errorf("%w with node %d on host %s", errPortCollision, other.ID, node.Host))
-		}
-	}
-	return nil
-}
-
-// checkNewPorts returns a permanent error if leader knows that another shard has taken a port of a node that next adds.
-func (o *Operator) checkNewPorts(ctx context.Context, leader topology.Node, next topology.Layout) error {
-	cluster, err := o.getClient().FetchCluster(ctx, leader)
-	if err != nil {
-		return err
-	}
-	for _, node := range next.Nodes {
-		if _, isMember := cluster.FindNode(node.ID); !isMember && slices.ContainsFunc(cluster.Nodes, func(other topology.Node) bool {
-			return other.Shard != next.Shard && node.SharesPort(other)
-		}) {
-			return adminclient.MarkPermanent(fmt.Errorf("%w on host %s: %w", errPortCollision, node.Host, errPlanOutdated))
-		}
-	}
-	return nil
-}
-
-// removeLearner undoes the addition of learner.
-func (o *Operator) removeLearner(ctx context.Context, learner topology.Node) error {
-	current := o.GetCluster().GetLayout(learner.Shard)
-	if node := current.FindNode(learner.ID); node == nil || !node.IsLearner {
-		return nil
-	}
-	target := current.GetNextRevision()
-	removeNode(&target, learner.ID)
-	return o.applyStep(ctx, computeSteps(current, target)[0])
 }

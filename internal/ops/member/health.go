@@ -56,11 +56,7 @@ func (h shardHealth) newQuorumRequest(next topology.Layout, absent raft.NodeID) 
 	return request
 }
 
-// verifyQuorum sends request to the leader, unless its release does not support that.
 func (o *Operator) verifyQuorum(ctx context.Context, health shardHealth, request adminapi.QuorumRequest) error {
-	if health.leader.InstanceID == "" {
-		return nil
-	}
 	return o.getClient().VerifyQuorum(ctx, health.getLeaderNode(), request)
 }
 
@@ -159,11 +155,8 @@ func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) er
 	var commitIndex raft.Index
 	isMember := true
 	err := o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to catch up", node.ID), func() error {
-		leader, err := o.findLeader(ctx, node.Shard)
+		_, err := o.findLeader(ctx, node.Shard)
 		if _, isMember = o.GetCluster().FindNode(node.ID); err != nil || !isMember {
-			return err
-		}
-		if err := o.checkPorts(ctx, leader, node.ID); err != nil {
 			return err
 		}
 		health, err := observeShard(ctx, o.getClient(), node.Shard)

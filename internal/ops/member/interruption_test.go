@@ -92,12 +92,6 @@ func TestMonitorPortsOfJoinedMachinesAreStable(t *testing.T) {
 		cluster, _ = applySteps(t, plan, selectAll)
 	}
 	require.Equal(t, cluster.Machines, first.MergeLayouts(cluster.ListChangedLayouts()...).Machines)
-
-	cluster, path := applyMove(t, cluster, "m6", "m7", 9), t.TempDir()+"/members.json"
-	require.NoError(t, cluster.SaveMembersFile(path))
-	restarted, err := first.MergeMembersFile(path)
-	require.NoError(t, err)
-	require.Equal(t, cluster.Machines, restarted.Machines)
 }
 
 func TestReplacementAndRemovalResumeAfterTheNodeIsGone(t *testing.T) {

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +31,7 @@ const (
 var ErrConcurrentChange = errors.New("another command has changed the shard; run this one again")
 
 // errPlanOutdated means that a shard has committed the planned step with other IDs, ports or another preferred leader,
-// that a planned port has been taken, or that the plan was made without the configuration document.
+// that another plan has taken a port, or that the plan was made without the configuration document.
 var errPlanOutdated = fmt.Errorf("the plan is outdated: %w", ErrConcurrentChange)
 
 // Options configures an Operator.
@@ -58,9 +57,7 @@ func (o Options) validate() error {
 // Operator carries out plans and rolling restarts.
 type Operator struct {
 	options Options
-	// fileCluster is the cluster before the nodes' layouts were merged.
-	fileCluster *topology.Cluster
-	// store is nil in a cluster without a configuration group, where the operator makes the steps itself.
+	// store is nil in a cluster that has yet to be adopted, which can only be restarted.
 	store *adminclient.DocumentStore
 	// onShardProgress, unless nil, replaces the lines that reportProgress passes to Options.OnProgress.
 	onShardProgress func(finishedCount, shard int, text string)
@@ -79,13 +76,25 @@ func NewOperator(ctx context.Context, client *adminclient.Client, options Option
 	if err != nil {
 		return nil, err
 	}
-	o := &Operator{options: options, fileCluster: client.GetCluster(), client: discovered}
-	o.store, _ = adminclient.NewDocumentStore(discovered) // It fails only without a document.
+	o := &Operator{options: options, client: discardFileLayouts(discovered, client.GetCluster())}
+	o.store, _ = adminclient.NewDocumentStore(o.client) // It fails only without a document.
 	if options.OnChange != nil && discovered.GetCluster() != client.GetCluster() {
-		options.OnChange(discovered.GetCluster())
+		options.OnChange(o.client.GetCluster())
 	}
 	o.refreshLayouts(ctx)
 	return o, context.Cause(ctx)
+}
+
+// discardFileLayouts returns client with the layouts of its document instead of those that are only in file, which may be edited
+// or from before a recover. The file still supplies the addresses of a shard that has never changed.
+func discardFileLayouts(client *adminclient.Client, file *topology.Cluster) *adminclient.Client {
+	cluster, document, layouts := client.GetCluster(), client.GetDocument(), map[int]topology.Layout{}
+	for shard := 0; document != nil && shard < min(file.ShardCount, cluster.ShardCount); shard++ {
+		if revision := file.Revisions[shard]; revision.Number > 0 && revision == cluster.Revisions[shard] {
+			layouts[shard] = *document.FindLayout(shard)
+		}
+	}
+	return client.WithCluster(cluster.ReplaceLayouts(layouts))
 }
 
 // refreshLayouts asks the leaders, which alone are certain to know the newest layouts. A shard without one fails later, if it has to change.
@@ -230,11 +239,6 @@ func (o *Operator) runLimited(ctx context.Context, count int, run func(ctx conte
 // ApplyChange applies a new plan that fillPlan has completed. The last request of an interrupted run of
 // the same command can take effect at any later time, and then requires another plan.
 func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) error {
-	if err := adminclient.RunLimited(ctx, min(o.fileCluster.ShardCount, o.GetCluster().ShardCount), o.fileCluster.ShardCount, func(ctx context.Context, shard int) error {
-		return o.checkFileLayout(ctx, o.fileCluster.GetLayout(shard))
-	}); err != nil {
-		return err
-	}
 	for planCount := 1; ; planCount++ {
 		if err := o.attemptChange(ctx, fillPlan); !errors.Is(err, errPlanOutdated) || planCount == maxPlanCount {
 			return err
@@ -244,7 +248,7 @@ func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) 
 }
 
 // ApplyPlan changes nothing if a shard that has to change has no leader, or would lose its quorum.
-// Otherwise it or the reconciler makes every step, and moves each changed shard to its preferred leader.
+// Otherwise it stores the plan, and follows the reconciler.
 func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	steps, err := plan.listSteps()
 	if err != nil {
@@ -256,30 +260,17 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	}); err != nil {
 		return fmt.Errorf("refused, and nothing was changed: %w", err)
 	}
-	if o.store != nil {
-		if err := o.storePlan(ctx, plan, steps); err != nil {
-			return err
-		}
-	} else if o.openMissedStore(ctx) {
+	if o.store == nil && o.openMissedStore(ctx) {
 		return errPlanOutdated
+	} else if o.store == nil {
+		return fmt.Errorf("refused, and nothing was changed: %w", adminclient.ErrNoGroup)
 	}
-	o.setStepCount(len(slices.Concat(steps...)))
-	return o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {
-		if o.store != nil && len(steps[shard]) > 0 || shard >= o.GetCluster().ShardCount { // A concurrent plan may have retired it.
-			return nil
-		}
-		for index := range steps[shard] {
-			selected, err := o.prepareStep(ctx, steps[shard][index])
-			if err != nil {
-				return err
-			}
-			copy(steps[shard][index:], selected)
-			if err := o.applyStep(ctx, selected[0]); err != nil {
-				return err
-			}
-			o.reportProgress(1, shard, selected[0].description)
-		}
-		if len(steps[shard]) == 0 && !slices.ContainsFunc(plan.targets[shard].Nodes, func(node topology.Node) bool { return node.IsDrained }) {
+	if err := o.storePlan(ctx, plan, steps); err != nil {
+		return err
+	}
+	// A drained node may have been elected since its drain. A concurrent plan may have retired its shard.
+	return o.runLimited(ctx, min(len(steps), o.GetCluster().ShardCount), func(ctx context.Context, shard int) error {
+		if len(steps[shard]) > 0 || !slices.ContainsFunc(plan.targets[shard].Nodes, func(node topology.Node) bool { return node.IsDrained }) {
 			return nil
 		}
 		return o.returnLeadership(ctx, shard)
@@ -347,9 +338,7 @@ func retryUntilSettled(ctx context.Context, attempt func() error) error {
 func (o *Operator) prepareStep(ctx context.Context, next step) ([]step, error) {
 	// The new voter may lead at once. The second wait covers the writes made during the first.
 	for pass := 0; next.promoted != nil && pass < 2; pass++ {
-		if err := o.waitUntilCaughtUp(ctx, *next.promoted); errors.Is(err, errPortCollision) {
-			return nil, errors.Join(fmt.Errorf("%w: %w", err, ErrConcurrentChange), o.removeLearner(ctx, *next.promoted))
-		} else if err != nil {
+		if err := o.waitUntilCaughtUp(ctx, *next.promoted); err != nil {
 			return nil, err
 		}
 	}
@@ -383,7 +372,7 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 			}
 		}
 		if err := o.getClient().ChangeLayout(ctx, leader, next.layout); err != nil {
-			return cmp.Or(o.checkNewPorts(ctx, leader, next.layout), err)
+			return err
 		}
 		return fmt.Errorf("revision %d is not committed", revision)
 	})

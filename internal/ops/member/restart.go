@@ -88,7 +88,7 @@ func (o *Operator) findMarkedNodes(ctx context.Context, nodes []topology.Node, e
 	return isMarked
 }
 
-// setRestartMarks also runs after ctx is done. It ignores failures: older releases and stopped nodes have no mark, and marks expire.
+// setRestartMarks also runs after ctx is done. It ignores failures: stopped nodes have no mark, and marks expire.
 func (o *Operator) setRestartMarks(ctx context.Context, nodes []topology.Node, mark adminapi.RestartMark) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
 	defer cancel()

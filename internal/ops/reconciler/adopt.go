@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -178,10 +177,3 @@ func (s survey) startGroup(ctx context.Context, document *configuration.Document
 	}
 	return store, nil
 }
-
-// AdoptionVariable, if it is 0, keeps init, restore and local from starting a configuration group. That saves a process on up to
-// replica_count machines. Set it only to test a cluster that has not been adopted yet (journal/configuration-group.md).
-const AdoptionVariable = "LEASEKV_ADOPT"
-
-// IsAdoptionAutomatic reads AdoptionVariable.
-func IsAdoptionAutomatic() bool { return os.Getenv(AdoptionVariable) != "0" }

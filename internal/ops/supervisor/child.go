@@ -46,7 +46,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 	}
 	var backoff restartBackoff
 	for isRestart := false; ctx.Err() == nil; {
-		// ctx outlasts a removal by removalDelay, and a new process would not find its ID in the members file.
+		// ctx outlasts a removal by removalDelay, and a new process would not find its ID in the document.
 		if _, isMember := s.cluster.Load().FindNode(node.ID); !isMember || s.EnableFaults && s.Directory.IsHeld(node.ID) {
 			clock.SleepUntilDone(ctx, holdPollInterval)
 			continue

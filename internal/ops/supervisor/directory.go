@@ -22,7 +22,7 @@ import (
 //
 //	cluster.toml    the cluster file (RunLocal only)
 //	configuration/  the newest configuration document, and the directories of the group's nodes
-//	members.json    the changed layouts, while there is no document
+//	members.json    the changed layouts of a cluster from 0.5.0 or earlier, until it is adopted
 //	security/       certificates, users and secrets (RunLocal with TLS)
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node

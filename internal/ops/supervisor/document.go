@@ -1,9 +1,11 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -48,6 +50,19 @@ func LoadMachineCluster(base *topology.Cluster, cache configuration.CacheFile, m
 	}
 	cluster, err := document.ApplyToCluster(base)
 	return cluster, document, err
+}
+
+// loadStoredCluster returns base if the stored file is damaged. It is only a copy of what other machines hold.
+func (o Options) loadStoredCluster(base *topology.Cluster) (cluster *topology.Cluster, document *configuration.Document, isDamaged bool, err error) {
+	cluster, document, err = LoadMachineCluster(base, o.Directory.GetDocumentCache(), o.Directory.GetMembersFile())
+	if errors.Is(err, topology.ErrDamagedMembersFile) || errors.Is(err, configuration.ErrInvalidDocument) {
+		o.Logger.Warn("fetching the configuration again, because the machine's copy is damaged", "cause", err)
+		return base, nil, true, nil
+	}
+	if err := document.CheckFileSettings(base); err != nil {
+		o.Logger.Warn("ignoring an edited setting", "cause", err)
+	}
+	return cluster, document, false, err
 }
 
 // getClient returns a client with the newest cluster and document.
@@ -115,6 +130,8 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 	}
 	var mutex sync.Mutex
 	newest, leaderMachine, hasLeader, hasOtherIncarnation := known, "", false, false
+	// offered is the document of an empty node of this machine, which can have it only from an operator's command.
+	var offered *configuration.Document
 	// A newer document does not wait for a silent machine.
 	remoteContext, cancelRemote := context.WithCancel(ctx)
 	defer cancelRemote()
@@ -126,10 +143,10 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 		report, err := client.FetchNewerDocument(nodeContext, node, known.GetRevision())
 		mutex.Lock()
 		defer mutex.Unlock()
-		// Only an operator's command can have offered a document to an empty node of a machine without an incarnation.
-		incarnation := client.GetCluster().Incarnation
-		isOffered := isOwn && known == nil && incarnation == 0 && report.Incarnation == nil
-		if newest.GetRevision().IsBefore(report.Document.GetRevision()) && (report.Document.Incarnation == incarnation || isOffered) {
+		if isOwn && report.Document != nil && report.Incarnation == nil {
+			offered = report.Document
+		}
+		if newest.GetRevision().IsBefore(report.Document.GetRevision()) && report.Document.Incarnation == client.GetCluster().Incarnation {
 			newest = report.Document
 			cancelRemote()
 		}
@@ -145,16 +162,48 @@ func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, ask
 		}
 		return err
 	})
+	if newest == nil && offered != nil && s.canJoinIncarnation(ctx, offered.Incarnation) {
+		newest = offered
+	}
+	if newest == known && asksShard && !hasLeader && !hasOtherIncarnation {
+		newest = cmp.Or(s.searchDocument(ctx, client, shardNode), known)
+	}
 	if newest != known {
 		err = s.applyDocument(ctx, newest)
 	}
-	if hasOtherIncarnation && known != nil {
+	if hasOtherIncarnation {
 		err = errors.Join(err, s.updateIncarnation(ctx))
 	}
 	if known != nil && asksShard && !hasLeader {
 		s.followShardLayout(ctx, shardNode)
 	}
 	return pollErr == nil, errors.Join(err, s.updateReconciler(ctx, leaderMachine))
+}
+
+// searchDocument returns a newer document than that of client from a node that client lacks and polled knows of, or nil.
+// A machine that runs nodes without a document takes it only from a working group. Any other may be left from a cluster
+// that the operator is about to replace, and recover passes it on.
+func (s *nodeSet) searchDocument(ctx context.Context, client *adminclient.Client, polled topology.Node) *configuration.Document {
+	ctx, cancel := context.WithTimeout(ctx, documentFetchTimeout)
+	defer cancel()
+	nodes := client.SearchUnlistedNodes(ctx, polled)
+	if len(nodes) == 0 {
+		return nil
+	}
+	known := client.GetDocument()
+	report, _ := client.FetchNewerDocument(ctx, nodes[rand.IntN(len(nodes))], known.GetRevision()) // The next poll tries another.
+	if report.Document == nil || !s.canJoinIncarnation(ctx, report.Document.Incarnation) {
+		return nil
+	}
+	if known != nil || len(s.stopFunctions) == 0 {
+		return report.Document
+	}
+	if client, err := client.WithDocument(report.Document); err == nil {
+		if store, _ := adminclient.NewDocumentStore(client); store.ConfirmDocument(ctx) == nil { // It fails only without a document.
+			return store.GetClient().GetDocument()
+		}
+	}
+	return nil
 }
 
 // followShardLayout helps a machine whose document names no running node of the group. What node has heard
@@ -210,9 +259,9 @@ func hasEqualLayouts(document, previous *configuration.Document) bool {
 	return previous != nil && slices.EqualFunc(document.Shards, previous.Shards, func(a, b configuration.Shard) bool { return a.Layout.Revision == b.Layout.Revision })
 }
 
-// discardDocument runs when the machine takes another incarnation.
+// discardDocument runs when the machine takes another incarnation, or finds its copy damaged.
 func (s *supervisor) discardDocument() error {
 	s.document.Store(nil)
 	s.publishUsers()
-	return os.RemoveAll(string(s.Directory.GetDocumentCache()))
+	return errors.Join(os.RemoveAll(string(s.Directory.GetDocumentCache())), os.RemoveAll(s.Directory.GetMembersFile()))
 }

@@ -116,7 +116,7 @@ func (s *nodeSet) updateReconciler(ctx context.Context, machineName string) erro
 // adoptLocalCluster gives the cluster of RunLocal a configuration group. The shards serve without one, so a failure is only logged.
 func (s *supervisor) adoptLocalCluster(ctx context.Context) {
 	const timeout = 30 * time.Second
-	if s.document.Load().GetRevision().Index > 0 && (s.document.Load().Users != "" || !s.cluster.Load().IsSecured()) || !reconciler.IsAdoptionAutomatic() {
+	if s.document.Load().GetRevision().Index > 0 && (s.document.Load().Users != "" || !s.cluster.Load().IsSecured()) {
 		return
 	}
 	attemptContext, cancel := context.WithTimeout(ctx, timeout)

@@ -2,8 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
@@ -12,15 +12,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// keepConfirmedLayouts returns discovered, a result of a discovery with current. If that has
-// given it an incarnation, the layouts that it has only inherited from current are unconfirmed.
-func keepConfirmedLayouts(current, discovered *topology.Cluster) *topology.Cluster {
-	if discovered.Incarnation == current.Incarnation {
-		return discovered
+// canJoinIncarnation reports whether the machine has incarnation, or has none, no document and no data of another.
+func (s *nodeSet) canJoinIncarnation(ctx context.Context, incarnation raft.HistoryID) bool {
+	current := s.cluster.Load()
+	if incarnation == current.Incarnation || current.Incarnation != 0 || s.document.Load() != nil {
+		return incarnation == current.Incarnation
 	}
-	return current.AdoptIncarnation(discovered.Incarnation).MergeLayouts(slices.DeleteFunc(discovered.ListChangedLayouts(), func(layout topology.Layout) bool {
-		return layout.Revision == current.Revisions[layout.Shard]
-	})...)
+	counts, err := countIncarnations(ctx, s.client.WithCluster(current), s.selectNodes(current))
+	delete(counts, incarnation)
+	return err == nil && len(counts) == 0
 }
 
 // updateIncarnation runs after a node has stated another incarnation than that of the supervisor's layouts. The identity file decides,
@@ -62,7 +62,7 @@ func (s *nodeSet) updateIncarnation(ctx context.Context) error {
 			stop()
 			delete(s.stopFunctions, id)
 		}
-		return s.applyCluster(ctx, base.AppendMachines(current.Machines).AdoptIncarnation(incarnation))
+		return s.resetCluster(ctx, base.AppendMachines(current.Machines).AdoptIncarnation(incarnation))
 	}
 }
 
@@ -84,11 +84,20 @@ func countIncarnations(ctx context.Context, client *adminclient.Client, nodes []
 
 func (s *nodeSet) adoptIncarnation(ctx context.Context, incarnation raft.HistoryID) error {
 	current := s.cluster.Load()
-	if current.Incarnation == 0 && current.SumRevisions() == 0 && s.document.Load() == nil {
+	if current.Incarnation == 0 && s.document.Load() == nil {
 		s.cluster.Store(current.AdoptIncarnation(incarnation)) // No file has anything to correct.
 		return nil
 	}
-	return s.applyCluster(ctx, current.AdoptIncarnation(incarnation))
+	return s.resetCluster(ctx, current.AdoptIncarnation(incarnation))
+}
+
+// resetCluster runs the nodes of cluster, which has another incarnation, until the document of that arrives.
+func (s *nodeSet) resetCluster(ctx context.Context, cluster *topology.Cluster) error {
+	err := errors.Join(s.discardDocument(), s.updateLocalFiles(cluster))
+	if err == nil {
+		s.updateProcesses(ctx, cluster)
+	}
+	return err
 }
 
 // readIncarnation returns that of the identity file of a machine of cluster, or 0. The nodes report an unreadable file.
@@ -101,7 +110,7 @@ func (o Options) readIncarnation(cluster *topology.Cluster, machineName string) 
 	return machine.Incarnation
 }
 
-// applyIdentityFile gives the layouts the machine's incarnation before any node has started. It discards a members file of another one.
+// applyIdentityFile gives the layouts the machine's incarnation before any node has started. It discards a document of another one.
 func (s *supervisor) applyIdentityFile(base *topology.Cluster) error {
 	current := s.client.GetCluster()
 	incarnation := s.readIncarnation(base, s.machineName)
@@ -113,7 +122,8 @@ func (s *supervisor) applyIdentityFile(base *topology.Cluster) error {
 		return nil
 	}
 	if current.Incarnation != 0 {
-		return s.adoptMembers(base.AdoptIncarnation(incarnation))
+		s.client, s.nodes = s.client.WithCluster(base.AdoptIncarnation(incarnation)), s.selectNodes(base)
+		return s.discardDocument()
 	}
 	s.client = s.client.WithCluster(current.AdoptIncarnation(incarnation))
 	return nil

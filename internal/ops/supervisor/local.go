@@ -47,7 +47,7 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 	cluster, document, isDamaged, err := options.loadStoredCluster(cluster)
 	s.document.Store(document)
 	if isDamaged { // The cluster file has the same layouts.
-		err = s.saveMembersFile(cluster)
+		err = s.discardDocument()
 	}
 	if err != nil {
 		return err

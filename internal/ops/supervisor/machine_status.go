@@ -32,7 +32,9 @@ func (s *supervisor) getMachineStatus(machineName string) adminapi.MachineStatus
 	if runner, found := s.gateways.findRunner(machineName); found {
 		status.Gateway = runner.getStatus()
 	}
+	const maxListedNodeCount = 4
 	nodes := cluster.GetMachineNodes(machineName)
+	status.Nodes = nodes[:min(len(nodes), maxListedNodeCount)]
 	if document := s.document.Load(); document != nil {
 		const maxLeaderAge = 10 * time.Second
 		leaderTime := s.groupLeaderTime.Load()

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -23,7 +22,7 @@ const (
 	removalDelay = 2 * time.Second
 )
 
-// GetMembersFile returns the path of the layouts that the supervisor has learned from the nodes.
+// GetMembersFile returns the path of the layouts that a release up to 0.5.0 has stored before the cluster was adopted.
 func (d Directory) GetMembersFile() string { return d.joinPath(membersFileName) }
 
 // nodeSet starts and stops node processes as the members change.
@@ -41,11 +40,6 @@ func (s *supervisor) selectNodes(cluster *topology.Cluster) []topology.Node {
 		return cluster.Nodes
 	}
 	return cluster.GetMachineNodes(s.machineName)
-}
-
-// hasNewNode reports whether cluster gives this supervisor a node that it does not run.
-func (s *nodeSet) hasNewNode(cluster *topology.Cluster) bool {
-	return slices.ContainsFunc(s.selectNodes(cluster), func(node topology.Node) bool { return s.stopFunctions[node.ID] == nil })
 }
 
 func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
@@ -69,7 +63,7 @@ func (s *supervisor) selectPolledNodes(cluster *topology.Cluster, pollIndex int)
 	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node topology.Node) bool { return node.Machine == s.machineName })
 }
 
-// followMembers polls the nodes for new layouts until ctx is done.
+// followMembers polls the nodes for new documents until ctx is done.
 func (s *nodeSet) followMembers(ctx context.Context) {
 	s.group.Go(func() error {
 		s.dismissSavedWrites(ctx)
@@ -82,14 +76,11 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		current, hasDocument := s.cluster.Load(), s.document.Load() != nil
 		nodes, interval := s.selectPolledNodes(current, pollIndex), memberPollInterval
 		polled := nodes[selector%len(nodes)]
-		hasData, err := true, error(nil)
 		if hasDocument {
 			interval = documentPollInterval
-		} else {
-			hasData, err = s.pollLayouts(ctx, polled)
 		}
-		haveResponded, documentErr := s.pollDocument(ctx, polled, !hasDocument || pollIndex%4 < 2, selector)
-		if err = errors.Join(err, documentErr); !hasData || !haveResponded || pollIndex%pollsPerSelection == 0 {
+		haveResponded, err := s.pollDocument(ctx, polled, !hasDocument || pollIndex%4 < 2, selector)
+		if !hasDocument || !haveResponded || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
 		if s.cluster.Load().Incarnation != current.Incarnation {
@@ -111,46 +102,6 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// pollLayouts follows the members while the machine has no document. It reports whether polled responds and holds
-// data, because an empty node learns no layouts while its shard has no leader.
-func (s *nodeSet) pollLayouts(ctx context.Context, polled topology.Node) (hasData bool, err error) {
-	current := s.cluster.Load()
-	client := s.client.WithCluster(current)
-	next, polledOrigin, err := client.FetchClusterAndOrigin(ctx, polled)
-	if hasData = err == nil && polledOrigin != nil; hasData && *polledOrigin != current.Incarnation {
-		return true, s.updateIncarnation(ctx)
-	} else if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
-		var isRelayed bool
-		// The recover behind relayed layouts may be abandoned, so only the machines that it needs store them.
-		if next, isRelayed, err = client.DiscoverRelayedCluster(ctx); isRelayed && !s.hasNewNode(next) {
-			next = current
-		}
-	} else if err != nil {
-		next, err = current, nil // The next poll asks another node.
-	} else if len(s.stopFunctions) == 0 {
-		var stated *adminclient.Client
-		if stated, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); stated.GetCluster() != current {
-			next = client.WithPeerLayouts(ctx).GetCluster()
-		}
-	}
-	if err == nil && next != current {
-		err = s.applyCluster(ctx, keepConfirmedLayouts(current, next))
-	}
-	return hasData, err
-}
-
-// applyCluster saves the layouts first, because a new node reads its own ports from them.
-func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) error {
-	err := s.saveMembersFile(cluster)
-	if err == nil {
-		err = s.updateLocalFiles(cluster)
-	}
-	if err == nil {
-		s.updateProcesses(ctx, cluster)
-	}
-	return err
 }
 
 // updateLocalFiles keeps the cluster file and the certificates of RunLocal current.

@@ -112,17 +112,16 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err := s.client.CheckCredentials(); err != nil {
 		return err
 	}
-	s.document.Store(document)
+	if s.document.Store(document); isDamaged {
+		if err := s.discardDocument(); err != nil {
+			return err
+		}
+	}
 	if err := s.applyIdentityFile(base); err != nil {
 		return err
 	}
 	if err := s.refreshDocument(ctx); err != nil {
 		return err
-	}
-	if isDamaged {
-		if err := s.rebuildMembersFile(ctx); err != nil {
-			return err
-		}
 	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
 }

@@ -21,7 +21,6 @@ type Inventory struct {
 	// HasData is true if there is a key, a request ID, or a command that is not yet applied.
 	HasData bool `json:"has_data"`
 
-	// The remaining fields are zero from a release that accepts no FenceRequest.Observed.
 	Leadership       Leadership      `json:"leadership,omitzero"`
 	CommittedMembers raft.Membership `json:"committed_members,omitempty"`
 	// Generations holds those that the log records for the members.
@@ -32,7 +31,7 @@ type Inventory struct {
 	// the epoch of the leader hint unless that is 0.
 	PeerMemberships []PeerMembership   `json:"peer_memberships,omitempty"`
 	LeaderEpochs    map[int]raft.Epoch `json:"leader_epochs,omitempty"`
-	// AcceptsDroppedMembers is false from a release that rejects adminapi.EpochStart.Dropped.
+	// AcceptsDroppedMembers is always true. The recover of release 0.5.0 omits adminapi.EpochStart.Dropped without it.
 	AcceptsDroppedMembers bool `json:"accepts_dropped_members,omitempty"`
 }
 

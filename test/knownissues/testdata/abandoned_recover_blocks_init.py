@@ -33,6 +33,7 @@ def run_scenario(trial: Trial) -> str:
         cluster.require_ready(*cluster.hosts)
         cluster.require_reply("OK", "SET", "card", "100")
         time.sleep(3)  # The shard raises its feature version.
+        cluster.run_command("adopt")
     else:
         cluster.initialize_machines()
     cluster.join_machine("m4")
