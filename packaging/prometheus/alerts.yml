@@ -133,7 +133,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Machine {{ $labels.machine }} has less than twice the available memory at which its shards refuse debits."
+          summary: "Machine {{ $labels.machine }} has less than twice the available memory at which its nodes count as failed."
 
       - alert: LeasekvMachineDown
         expr: up{job=~"leasekv.*"} == 0
@@ -197,6 +197,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The configuration group has no leader, so members, settings and users cannot change."
+
+      - alert: LeasekvSelfHealingBlocked
+        expr: max by (job, subject, reason) (leasekv_self_healing_waiting{reason!~"timer|drained|spread"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Self-healing waits for machine {{ $labels.subject }} ({{ $labels.reason }}); leasekv status has the details."
 
       - alert: LeasekvSecurityReloadFailed
         expr: max by (job, machine) (leasekv_security_reload_failed) == 1

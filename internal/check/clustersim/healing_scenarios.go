@@ -113,6 +113,7 @@ func repairLowMemory(r *run) {
 
 // refuseGrowthOfLowMajority also expects that the shard deletes keys meanwhile.
 func refuseGrowthOfLowMajority(r *run) {
+	r.joinSpareMachine("")
 	r.permitsOutOfMemory = true
 	for _, m := range r.machines[:2] {
 		m.setAvailableMemory(exhaustedMemory)
@@ -130,14 +131,18 @@ func refuseGrowthOfLowMajority(r *run) {
 	}
 }
 
-func leaveRebootAndDrainAlone(r *run) {
-	m := r.machines[0]
-	for range 2 {
-		powerOn := r.keepPoweredOff(m)
-		time.Sleep(replaceAfter * 3 / 4)
+// leaveRebootsAlone has two outages that together exceed replace_after.
+func leaveRebootsAlone(r *run) {
+	for _, uptime := range []time.Duration{replaceAfter * 5 / 6, 0} {
+		powerOn := r.keepPoweredOff(r.machines[len(r.machines)-1])
+		time.Sleep(replaceAfter * 5 / 6)
 		powerOn()
-		time.Sleep(replaceAfter)
+		time.Sleep(uptime)
 	}
+}
+
+func leaveDrainAlone(r *run) {
+	m := r.machines[0]
 	r.requireCommand("drain", m.Name, "--config", clusterFile)
 	defer r.keepPoweredOff(m)()
 	r.checkLeftAlone("the machine is drained")
@@ -166,10 +171,13 @@ func leavePartitionAlone(r *run) {
 	r.checkLeftAlone("reaches only 3 of 7 machines")
 }
 
-// leaveCutLinkAlone cuts the healer from a machine that its peers still hear.
+// leaveCutLinkAlone cuts the healer from a follower that its leader still hears.
 func leaveCutLinkAlone(r *run) {
 	document := r.requireDocument()
-	other := r.machines[slices.IndexFunc(r.machines, func(m *machine) bool { return !topology.HasMachine(document.Group.Nodes, m.Name) })]
+	layout := document.Shards[1].Layout
+	other := r.findMachine(layout.Nodes[slices.IndexFunc(layout.Nodes, func(node topology.Node) bool {
+		return node.ID != layout.PreferredLeader && !topology.HasMachine(document.Group.Nodes, node.Machine)
+	})].Machine)
 	defer r.findGroupLeader().CutLink(other.Machine)()
 	r.checkLeftAlone("The configuration group is ready")
 }

@@ -2,16 +2,21 @@ package clustersim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/chaos"
+	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 	"github.com/bellhaven-pay/leasekv/internal/check/simkernel"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -36,6 +41,20 @@ type losses struct {
 
 func (m *machine) setAvailableMemory(kibibytes string) {
 	m.WriteFile("/proc/meminfo", []byte("MemTotal: 67108864 kB\nMemAvailable: "+kibibytes+" kB\n"), 0o444)
+}
+
+// permitOutOfMemory makes OOM a refusal while permitsOutOfMemory. The history's checks reject it otherwise.
+func (r *run) permitOutOfMemory(sender chaos.Sender) chaos.Sender {
+	return func(ctx context.Context, operation *history.Operation) (resp.Reply, error) {
+		reply, err := sender(ctx, operation)
+		switch {
+		case err == nil || !r.permitsOutOfMemory || !strings.Contains(err.Error(), "OOM "):
+			return reply, err
+		case errors.Is(err, client.ErrUnknownOutcome):
+			return reply, client.ErrUnknownOutcome
+		}
+		return reply, client.ErrNotExecuted
+	}
 }
 
 func (r *run) listLosses(m *machine) []action {
@@ -135,8 +154,8 @@ func (r *run) fetchDocument() (*configuration.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, _ := adminclient.NewClient(cluster).DiscoverClient(context.Background())
-	store, err := adminclient.NewDocumentStore(client)
+	admin, _ := adminclient.NewClient(cluster).DiscoverClient(context.Background())
+	store, err := adminclient.NewDocumentStore(admin)
 	if err != nil {
 		return nil, err
 	}

@@ -17,11 +17,12 @@ var scenarios = map[string]scenario{
 	"healing-loses-its-destination":     newHealingScenario(5, 2, 5, 0, loseDestinationOfRepair),
 	"healing-waits-for-room":            newHealingScenario(3, 1, 3, 0, waitForRoom),
 	"one-low-machine-stops-debits":      newHealingScenario(4, 2, 3, 0, repairLowMemory),
-	"low-majority-refuses-growth":       newHealingScenario(4, 2, 3, 0, refuseGrowthOfLowMajority),
-	"healing-ignores-reboot-and-drain":  newHealingScenario(4, 2, 3, 0, leaveRebootAndDrainAlone),
+	"low-majority-refuses-growth":       newHealingScenario(3, 1, 3, 0, refuseGrowthOfLowMajority),
+	"healing-ignores-reboots":           newHealingScenario(4, 2, 3, 0, leaveRebootsAlone),
+	"healing-ignores-drain":             newHealingScenario(4, 2, 3, 0, leaveDrainAlone),
 	"healing-ignores-zone":              newHealingScenario(5, 2, 3, 4, leaveZoneAlone),
 	"healing-ignores-partition":         newHealingScenario(7, 3, 3, 0, leavePartitionAlone),
-	"healing-ignores-cut-link":          newHealingScenario(4, 2, 3, 0, leaveCutLinkAlone),
+	"healing-ignores-cut-link":          newHealingScenario(5, 2, 3, 0, leaveCutLinkAlone),
 }
 
 // ListScenarios returns the names of the scenarios.

@@ -146,7 +146,7 @@ func (r *run) startWorkloads() {
 // startSampledWorkers cancels no request, so that one without an end is detected.
 func (r *run) startSampledWorkers(sender chaos.Sender) {
 	p := simkernel.GetCurrentProcess()
-	r.senders[p.ID] = sender
+	r.senders[p.ID] = r.permitOutOfMemory(sender)
 	for shard := range r.settings.ShardCount {
 		name := fmt.Sprintf("%s to shard %d", describeProcess(p), shard)
 		r.lastWriteTimes[name] = 0

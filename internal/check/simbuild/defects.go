@@ -19,6 +19,16 @@ var plantedDefects = map[string]patch{
 	"user-command-skips-gateways":          {"internal/ops/adminclient/users.go", `func \(c \*Client\) checkGatewayUsers\(.*\{`, "$0 if PLANTED { return nil };"},
 	"supervisor-restarts-removed-node":     {"internal/ops/supervisor/child.go", `; !isMember`, "$0 && !PLANTED"},
 	"new-directory-counted-without-sync":   {"internal/sys/vfs/os.go", `func createDirectory\(.*\{`, "$0 if PLANTED { return os.MkdirAll(path, 0o700) };"},
+	"starting-shard-blocks-member-move":    {"internal/ops/member/starting_shards.go", `plan != nil`, "!PLANTED && $0"},
+	"one-low-machine-stops-debits":         {"internal/shard/raft/memory_shortage.go", `\} else if (!l\.isMajority\()`, "} else if PLANTED || $1"},
+	// Each of these removes one rule of self-healing.
+	"healing-across-partition":       {"internal/ops/healer/decision.go", `2\*respondingCount <= totalCount`, "!PLANTED && $0"},
+	"healing-of-whole-zone":          {"internal/ops/healer/decision.go", `!isZoneLive\[node\.Zone\]`, "!PLANTED && $0"},
+	"healing-of-drained-machine":     {"internal/ops/healer/decision.go", `case (isDrained\[node\.Machine\])`, "case !PLANTED && $1"},
+	"healing-of-reboots":             {"internal/ops/healer/timers.go", `timer\.healthyDuration < minStableDuration`, "(PLANTED || $0)"},
+	"healing-across-cut-link":        {"internal/ops/healer/observation.go", `status == nil && isHeardByPeer`, "!PLANTED && $0"},
+	"healing-without-room":           {"internal/ops/member/capacity.go", `if (c == nil) \{`, "if PLANTED || $1 {"},
+	"healing-waits-for-dead-learner": {"internal/ops/member/repair.go", `&& !mayAddNode`, "$0 && !PLANTED"},
 	// This one selects a constant of defect.Cut.
 	"cut-omits-replay": {"internal/ops/backup/*.go", `defect\.Cut == defect\.CutOmitsReplay`, "(PLANTED || $0)"},
 }

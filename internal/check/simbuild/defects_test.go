@@ -29,6 +29,15 @@ var detections = map[string]struct {
 	"user-command-skips-gateways":          {[]string{"user"}, []sim.Check{clustersim.CheckAccess}},
 	"supervisor-restarts-removed-node":     {[]string{"member-replace", "member-move", "kill"}, []sim.Check{sim.CheckProcessFailure}},
 	"new-directory-counted-without-sync":   {[]string{"power-loss-of-several"}, []sim.Check{sim.CheckLiveness, sim.CheckDurability}},
+	"starting-shard-blocks-member-move":    {[]string{"starting-shard-blocks-member-move"}, []sim.Check{sim.CheckLiveness}},
+	"one-low-machine-stops-debits":         {[]string{"one-low-machine-stops-debits"}, []sim.Check{sim.CheckLiveness, sim.CheckConnectionOrder}},
+	"healing-across-partition":             {[]string{"healing-ignores-partition"}, []sim.Check{clustersim.CheckHealing}},
+	"healing-of-whole-zone":                {[]string{"healing-ignores-zone"}, []sim.Check{clustersim.CheckHealing}},
+	"healing-of-drained-machine":           {[]string{"healing-ignores-drain"}, []sim.Check{clustersim.CheckHealing}},
+	"healing-of-reboots":                   {[]string{"healing-ignores-reboots"}, []sim.Check{clustersim.CheckHealing}},
+	"healing-across-cut-link":              {[]string{"healing-ignores-cut-link"}, []sim.Check{clustersim.CheckHealing}},
+	"healing-without-room":                 {[]string{"healing-waits-for-room"}, []sim.Check{clustersim.CheckHealing}},
+	"healing-waits-for-dead-learner":       {[]string{"healing-loses-its-destination"}, []sim.Check{clustersim.CheckHealing}},
 	"cut-omits-replay":                     {[]string{"export"}, []sim.Check{clustersim.CheckCut}},
 	"gateway-never-detours":                {[]string{"cut-one-link"}, []sim.Check{sim.CheckLiveness}},
 	"paced-write-is-overtaken":             {[]string{"bulk-writes"}, []sim.Check{sim.CheckConnectionOrder}},
@@ -53,8 +62,10 @@ func TestEveryDefectIsDetected(t *testing.T) {
 				violation = program.RunSeed(seed).Violation
 			}
 			t.Log(violation)
-			program.Defect = ""
-			require.Nil(t, program.RunSeed(violation.Seed).Violation)
+			// TestScenariosKeepThePromises runs the first seed of a scenario.
+			if program.Defect = ""; violation.Seed > 1 || !slices.Contains(clustersim.ListScenarios(), detection.focus[0]) {
+				require.Nil(t, program.RunSeed(violation.Seed).Violation)
+			}
 		})
 	}
 }

@@ -22,7 +22,7 @@ type MachineReport struct {
 	SpareMemoryBytes int64 `json:"spare_memory_bytes"`
 	// AvailableDiskBytes is that of the data directory.
 	AvailableDiskBytes int64 `json:"available_disk_bytes"`
-	// HasObsoleteDirectories is false once the machine has deleted those that Revision lists.
+	// HasObsoleteDirectories is false once the machine has deleted those that Revision lists as deletable.
 	HasObsoleteDirectories bool `json:"has_obsolete_directories,omitempty"`
 	// Age is set by the receiver.
 	Age time.Duration `json:"age_ns,omitempty"`

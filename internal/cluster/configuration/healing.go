@@ -27,8 +27,16 @@ type Healing struct {
 	Waits []HealingWait
 	// VacatedMachines have lost nodes to a repair, and get their share again once they are usable.
 	VacatedMachines []string
-	// ObsoleteNodes were removed by self-healing, and their machines have yet to delete their directories. Only ID and Machine are set.
-	ObsoleteNodes []topology.Node
+	ObsoleteNodes   []ObsoleteNode
+}
+
+// ObsoleteNode was removed by self-healing, and its machine has yet to delete its directory.
+type ObsoleteNode struct {
+	ID      raft.NodeID
+	Shard   int
+	Machine string
+	// IsDeletable is set once the machine and the whole shard run. Until then, the directory may be the last copy.
+	IsDeletable bool
 }
 
 // FailureTimer holds the time for which a node has been seen unusable, up to replace_after.
@@ -52,7 +60,8 @@ const (
 	WaitOtherPlan  WaitReason = "other_plan"
 	WaitLimit      WaitReason = "limit"
 	// WaitSpread is that of a machine that has returned, and has not received its share of the nodes yet.
-	WaitSpread WaitReason = "spread"
+	WaitSpread    WaitReason = "spread"
+	WaitSpareDown WaitReason = "spare_down"
 )
 
 // HealingWait says why self-healing does not move nodes from or to a machine.
@@ -73,7 +82,12 @@ var healingFields = wire.TaggedFields[Healing]{
 		wire.NewStringField(3, func(w *HealingWait) *string { return &w.Description }),
 	}),
 	wire.NewRepeatedField(3, func(h *Healing) *[]string { return &h.VacatedMachines }, textFields),
-	wire.NewRepeatedField(4, func(h *Healing) *[]topology.Node { return &h.ObsoleteNodes }, nodeFields),
+	wire.NewRepeatedField(4, func(h *Healing) *[]ObsoleteNode { return &h.ObsoleteNodes }, wire.TaggedFields[ObsoleteNode]{
+		wire.NewUintField(1, math.MaxUint32, func(n *ObsoleteNode) *raft.NodeID { return &n.ID }),
+		wire.NewUintField(2, math.MaxInt32, func(n *ObsoleteNode) *int { return &n.Shard }),
+		wire.NewStringField(4, func(n *ObsoleteNode) *string { return &n.Machine }),
+		wire.NewBoolField(14, func(n *ObsoleteNode) *bool { return &n.IsDeletable }),
+	}),
 }
 
 // SetVacated adds the named machine to VacatedMachines, or removes it.
@@ -90,7 +104,7 @@ func (d *Document) recordRemovedNode(node topology.Node) {
 	d.RemovedNodes = append(d.RemovedNodes, node)
 	d.RemoveSpareMachine(node.Machine)
 	if slices.ContainsFunc(d.Plans, func(plan Plan) bool { return plan.IsHealing() && plan.FindChange(node.Shard) != nil }) {
-		d.Healing.ObsoleteNodes = append(d.Healing.ObsoleteNodes, topology.Node{ID: node.ID, Machine: node.Machine})
+		d.Healing.ObsoleteNodes = append(d.Healing.ObsoleteNodes, ObsoleteNode{ID: node.ID, Shard: node.Shard, Machine: node.Machine})
 	}
 }
 

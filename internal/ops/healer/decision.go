@@ -131,16 +131,37 @@ func (d *decision) editDocument(document *configuration.Document) (waits []confi
 	if len(d.IsFailed) == 0 && len(d.isStable) > 0 && !slices.Contains(slices.Collect(maps.Values(d.isStable)), false) {
 		d.CompleteGroup(document)
 	}
-	document.Healing.ObsoleteNodes = slices.DeleteFunc(document.Healing.ObsoleteNodes, func(node topology.Node) bool {
-		report := d.reports[node.Machine]
-		return report.Revision == document.Revision && !report.HasObsoleteDirectories
-	})
+	d.updateObsoleteNodes(document)
 	waits, err = d.spreadNodes(document)
-	waits = append(waits, d.listFailureWaits(obstacles)...)
+	waits = slices.Concat(waits, d.listFailureWaits(obstacles), d.listSpareWaits(document))
 	slices.SortStableFunc(waits, func(a, b configuration.HealingWait) int {
 		return cmp.Or(health.CompareNames(a.Machine, b.Machine), cmp.Compare(a.Reason, b.Reason))
 	})
 	return waits, err
+}
+
+func (d *decision) updateObsoleteNodes(document *configuration.Document) {
+	nodes := slices.DeleteFunc(document.Healing.ObsoleteNodes, func(node configuration.ObsoleteNode) bool {
+		report := d.reports[node.Machine]
+		return node.IsDeletable && report.Revision == document.Revision && !report.HasObsoleteDirectories
+	})
+	for index, obsolete := range nodes {
+		_, hasReported := d.reports[obsolete.Machine]
+		nodes[index].IsDeletable = hasReported && !slices.ContainsFunc(d.nodes, func(node observedNode) bool {
+			return node.Shard == obsolete.Shard && !configuration.IsGroupNode(node.ID) && (node.condition != conditionHealthy || node.IsLearner)
+		})
+	}
+	document.Healing.ObsoleteNodes = nodes
+}
+
+// listSpareWaits reveals an unusable spare before a repair needs it.
+func (d *decision) listSpareWaits(document *configuration.Document) (waits []configuration.HealingWait) {
+	for _, name := range document.SpareMachines {
+		if _, isUsable := d.Reports[name]; !isUsable && !topology.HasMachine(d.Cluster.Nodes, name) {
+			waits = append(waits, configuration.HealingWait{Machine: name, Reason: configuration.WaitSpareDown, Description: fmt.Sprintf("for the spare %s to run, with a working disk", name)})
+		}
+	}
+	return waits
 }
 
 // listFailureWaits returns one for each machine and reason.

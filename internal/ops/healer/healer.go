@@ -70,7 +70,7 @@ func (h *healer) runPass(ctx context.Context) error {
 	}
 	observed := observeCluster(ctx, client, h.computeInterval()/2)
 	if ctx.Err() != nil || document.Revision.Index == 0 {
-		return nil
+		return ctx.Err()
 	}
 	d := h.decideRepairs(h.store.GetClient().GetDocument(), client.GetCluster(), observed, elapsed, replaceAfter)
 	d.ListStoppedNodes = sync.OnceValue(func() []topology.Node { return member.ListStoppedNodes(ctx, client) })

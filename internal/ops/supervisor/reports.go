@@ -67,7 +67,7 @@ func (d Directory) isMachineHeld(name string) bool {
 func (s *supervisor) deleteObsoleteDirectories(document *configuration.Document, machineName string) (isComplete bool) {
 	isComplete = true
 	for _, node := range document.Healing.ObsoleteNodes {
-		if node.Machine != machineName {
+		if node.Machine != machineName || !node.IsDeletable {
 			continue
 		}
 		path := s.Directory.GetNodeDirectory(node.ID)
