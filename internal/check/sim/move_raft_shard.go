@@ -84,6 +84,9 @@ func (s *raftShard) pickState() *kv.State {
 }
 
 func (s *raftShard) proposeStep(step kv.MoveStep, done func(isApplied bool, err error)) {
+	if step.Kind == kv.StepRelease && s.world.drawFault(0.3) { // The simulated clients rarely outrun a move.
+		s.limitWrites(step.ID, 0)
+	}
 	n := s.pickServer()
 	n.postTask(func() {
 		if err := n.process.replica.ProposeMoveStep(step, kv.MaxMemoryUsage, done); err != nil {
