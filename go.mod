@@ -3,6 +3,7 @@ module github.com/bellhaven-pay/leasekv
 go 1.26.8
 
 require (
+	github.com/FastFilter/xorfilter v0.5.1
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/bsm/redislock v0.10.0
 	github.com/cespare/xxhash/v2 v2.3.0

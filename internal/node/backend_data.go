@@ -36,7 +36,7 @@ func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart)
 
 // ExportSnapshot reads only a file, so the pace of the client affects nothing on the event loop.
 func (b adminBackend) ExportSnapshot(index raft.Index, output io.Writer) error {
-	reader, err := b.node.store.OpenSnapshot(index)
+	reader, err := b.node.replica.OpenSnapshot(index)
 	if err != nil {
 		return err
 	}

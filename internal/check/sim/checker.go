@@ -183,6 +183,7 @@ func (c *cluster) checkState(n *node) {
 	}
 	status := n.process.replica.GetStatus()
 	c.checkFeatureVersion(n, status.FeatureVersion)
+	c.checkSealedIDs(n, &status)
 	if len(status.Divergences) > 0 && c.corrupted == nil {
 		c.reportViolation(CheckEqualState, "%v reports the divergences %+v", n, status.Divergences)
 	}

@@ -83,6 +83,10 @@ func (c *cluster) recordPayment(request *write, logTime raft.LogTime) {
 
 // recordExpiry handles a command that no client sent. Only the expiry of a hold or of keys is one.
 func (c *cluster) recordExpiry(encoded []byte, logTime raft.LogTime) {
+	if kv.Op(encoded[0]) == kv.OpSealIDs && c.settings.SealCost > 0 {
+		c.countPath(pathIDsSealed)
+		return
+	}
 	var command kv.Command
 	if kv.DecodeCommand(encoded, &command) != nil || command.Op != kv.OpExpireHold && command.Op != kv.OpExpireKeys {
 		c.reportViolation(CheckLinearizability, "the log holds the command %q, which no client sent", encoded)

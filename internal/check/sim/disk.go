@@ -18,6 +18,8 @@ type diskJobs struct {
 	writeWithoutSync func()
 	// Until slowInstallUntil, a job that follows the last chunk of a snapshot does not run.
 	slowInstallUntil time.Duration
+	// sealDelay, unless 0, delays the first job after the next seal, which usually writes its file.
+	sealDelay time.Duration
 }
 
 // Run implements storage.Executor. Each job has its own latency, so jobs finish in any order,
@@ -26,7 +28,7 @@ func (p *process) Run(work func() error, done func(error)) {
 	if p.decoded.Type == raft.MessageSnapshot && p.decoded.Snapshot.IsLast {
 		p.runInstallJob(work, done)
 	} else {
-		p.runJob(0, work, done)
+		p.runJob(p.takeSealDelay(), work, done)
 	}
 }
 

@@ -111,6 +111,9 @@ func newFaultGenerator(c *cluster) *faultGenerator {
 	if c.options.UsesSequencing {
 		candidates = slices.Concat(candidates, sequencingFaults)
 	}
+	if c.settings.SealCost > 0 {
+		candidates = slices.Concat(candidates, sealedFaults)
+	}
 	for len(i.enabled) == 0 {
 		for _, candidate := range candidates {
 			if c.random.drawBool(enabledShare) {

@@ -68,7 +68,10 @@ func (c *cluster) checkRetention(n *node, applied *committedEntry) {
 			return cmp.Compare(entry.version, target)
 		})
 		age, retention := time.Duration(applied.Time-c.committed[index].Time), request.command.Retention
-		isRemembered := n.process.replica.GetState().IsDuplicateRequest(request.encoded)
+		isRemembered, isKnown := n.process.replica.GetState().FindRequestID(request.command.Keys[0], request.command.RequestID)
+		if !isKnown {
+			continue
+		}
 		if isRemembered && age > retention+retention/100 || !isRemembered && age < retention {
 			c.reportViolation(CheckEqualState, "%v at index %d: %v has age %v and retention %v, and remembered is %t", n, applied.Index, request, age, retention, isRemembered)
 		}

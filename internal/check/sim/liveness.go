@@ -21,6 +21,7 @@ func (c *cluster) endFaults() {
 			// The fault would otherwise end the process later.
 			n.endProcess(exitKill, 0)
 		}
+		n.exposeIDFileDamage()
 		n.startTime, n.laggingUntil, n.slowUntil = c.now, 0, 0
 		n.stallDiskFor(0)
 		n.clock.freezeFor(0)

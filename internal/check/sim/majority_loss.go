@@ -128,7 +128,7 @@ func (d *majorityLoss) takeBackup() *backupImage {
 	}) {
 		d.reportViolation(CheckLiveness, "%v has no snapshot for a backup at index %d:%s", source, minIndex, d.describeNodes())
 	}
-	reader, err := source.process.store.OpenSnapshot(index)
+	reader, err := source.process.replica.OpenSnapshot(index)
 	d.requireSuccess("open the snapshot", err)
 	defer reader.Close()
 	backup, state := &backupImage{logTime: reader.GetMetadata().Time}, kv.NewSeededState(d.seed)

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -71,8 +73,9 @@ func (s *atomicShard) replayEntries(state *kv.State, entries []atomicEntry) {
 // advanceFollower sometimes continues from a snapshot, which was taken while the entries were applied.
 func (s *atomicShard) advanceFollower(length int) {
 	w, entries := s.world, s.log[s.followerLength:length]
-	if s.followerLength = length; w.random.drawBool(0.1) {
-		snapshot, restored := s.follower.BeginSnapshot(), kv.NewSeededState(w.random.Uint64())
+	// To replace an exporting replica is a fault, which cancels the move.
+	if s.followerLength = length; w.random.drawBool(0.1) && (w.hasFaults || s.follower.GetSlotStatus().Move.Phase != kv.PhaseExporting) {
+		snapshot, restored := s.follower.OpenReader(1), kv.NewSeededState(w.random.Uint64())
 		s.replayEntries(s.follower, entries)
 		var verifier kv.SnapshotVerifier
 		for _, chunk := range listChunks(snapshot) {
@@ -87,11 +90,12 @@ func (s *atomicShard) advanceFollower(length int) {
 }
 
 // listChunks closes snapshot.
-func listChunks(snapshot *kv.Snapshot) (chunks [][]byte) {
+func listChunks(snapshot kv.StateReader) (chunks [][]byte) {
 	defer snapshot.Close()
-	for isLast := false; !isLast; {
-		var chunk []byte
-		chunk, isLast = snapshot.AppendChunk(nil)
+	for chunk, err := snapshot.ReadChunk(nil); !errors.Is(err, io.EOF); chunk, err = snapshot.ReadChunk(nil) {
+		if err != nil {
+			panic(err)
+		}
 		chunks = append(chunks, chunk)
 	}
 	return chunks
@@ -104,6 +108,9 @@ func (s *atomicShard) runTick() {
 	}
 	if w.random.drawBool(0.05) {
 		s.proposeExpiries()
+	}
+	if w.sealsIDs && w.atomicVersion >= raft.FeatureVersionSealedIDs && w.random.drawBool(0.1) {
+		s.commitCommand(kv.AppendCommand(nil, &kv.Command{Op: kv.OpSealIDs}))
 	}
 	if s.state.NeedsPurge() {
 		if step, found := s.state.ContinuePurge(w.stepSize, false); found {

@@ -85,6 +85,10 @@ func (c *shardChecker) applyEntry(entry *raft.Entry, version raft.FeatureVersion
 		c.recordCommand(encoded, &lastResult)
 		c.checkSlots()
 	}))
+	if c.state.GetSealedStatistics().UnwrittenCount > 0 && c.world.random.drawBool(0.3) {
+		c.world.requireSuccess(c.state.WriteSealedSets())
+		c.world.paths[pathIDsSealed]++
+	}
 	return lastResult
 }
 

@@ -131,7 +131,10 @@ func (c shardClient) OpenExport(id kv.MoveID, stepSize int) (mover.Export, kv.Mo
 		return nil, kv.MoveStep{}, errUnreachable
 	}
 	export, openStep, err := state.BeginSlotExport(id, stepSize)
-	return replicaExport{c, state, export}, openStep, err
+	if err != nil {
+		return nil, openStep, err
+	}
+	return replicaExport{c, state, export, state.BeginSealedExport(stepSize)}, openStep, nil
 }
 
 // replicaExport implements mover.Export.
@@ -139,18 +142,21 @@ type replicaExport struct {
 	shardClient
 	state  *kv.State
 	export *kv.SlotExport
+	sealed *kv.SealedExport
 }
 
 func (e replicaExport) ReadBatch(maxSize int) (kv.ExportBatch, error) {
 	if !e.shard.hasState(e.state) || e.drawFault(0.01) {
 		return kv.ExportBatch{}, errUnreachable
 	}
-	batch, err := e.state.ReadSlotExport(e.export, drawElement(e.random, maxSize, maxSize, min(maxSize, e.stepSize)))
+	batch, err := e.sealed.ReadBatch(drawElement(e.random, maxSize, maxSize, min(maxSize, e.stepSize)), func(size int) (kv.ExportBatch, error) {
+		return e.state.ReadSlotExport(e.export, size)
+	})
 	return batch, errors.Join(err, e.state.CheckIntegrity())
 }
 
 func (e replicaExport) Close() {
-	if e.shard.hasState(e.state) {
+	if e.sealed.Close(); e.shard.hasState(e.state) {
 		e.state.EndSlotExport(e.export)
 	}
 }
@@ -286,7 +292,7 @@ func (d *driver) runBackup() {
 				return
 			}
 		}
-		status, err := kv.FindSnapshotSlots(listChunks(checker.state.BeginSnapshot())[0])
+		status, err := kv.FindSnapshotSlots(listChunks(checker.state.OpenReader(1))[0])
 		d.requireSuccess(err)
 		statuses[checker.index], copies[checker.index] = status, checker.copies
 	}

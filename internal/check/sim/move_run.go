@@ -75,6 +75,7 @@ type moveWorld struct {
 	epochProbability float64
 	// atomicVersion is the feature version of each atomicShard.
 	atomicVersion raft.FeatureVersion
+	sealsIDs      bool
 	hasFaults     bool
 
 	shards     []moveShard
@@ -121,10 +122,10 @@ func RunMoves(seed uint64, options MoveOptions) Result {
 
 func newMoveWorld(seed uint64, options MoveOptions) *moveWorld {
 	const stream = 50
-	shared, random := drawSettings(seed), newGenerator(seed, stream)
+	shared, random := drawSettings(seed).drawSealCost(seed, options.Options), newGenerator(seed, stream)
 	timeout := shared.Timing.ElectionTimeout
 	w := &moveWorld{
-		seed: seed, options: options, random: random, timeout: timeout, tick: timeout / ticksPerTimeout, stallTimeout: timeout / 8,
+		sealsIDs: shared.SealCost > 0, seed: seed, options: options, random: random, timeout: timeout, tick: timeout / ticksPerTimeout, stallTimeout: timeout / 8,
 		stepSize: drawElement(random, 40, 100, 400, 4000), feedCapacity: shared.FeedCapacity, epochProbability: drawElement(random, 0, 0.001, 0.004),
 		writes: map[string]*write{}, paths: map[Path]int{}, sentSteps: map[moveShard][]kv.MoveStep{},
 	}
@@ -277,7 +278,7 @@ func (w *moveWorld) checkRecordsEnd() {
 	})
 	for index, checker := range w.checkers {
 		w.waitUntil("the replicas have converged", w.shards[index].pollConvergence)
-		for _, chunk := range listChunks(checker.state.BeginSnapshot()) {
+		for _, chunk := range listChunks(checker.state.OpenReader(1)) {
 			w.requireSuccess(kv.DecodeSnapshotChunk(chunk, func(record kv.Record) error {
 				if record.Kind != kv.RecordHeader && record.Kind != kv.RecordTrailer && !checker.state.ServesSlot(record.GetSlot(), w.shards[index].getEpoch()) {
 					w.reportViolation(CheckSingleOwner, "%v keeps a record of kind %d in slot %d after its purge", checker, record.Kind, record.GetSlot())

@@ -26,6 +26,8 @@ func TestMovesKeepPromises(t *testing.T) {
 	}{
 		{"atomic", MoveOptions{IsAtomic: true}, 1, 100, []Path{pathMoveWriteRefused, outcomePaths[mover.OutcomeInterrupted], getStepPath(kv.StepAssign), getStepPath(kv.StepEffects)}},
 		{"nodes", MoveOptions{}, 1, 20, append(nodePaths, getStepPath(kv.StepEffects), pathMoveWritesLimited)},
+		{"atomic and sealed", MoveOptions{IsAtomic: true, Options: Options{SealsIDs: true}}, 1, 30, []Path{pathIDsSealed}},
+		{"sealed", MoveOptions{Options: Options{SealsIDs: true}}, 1, 6, append(nodePaths, pathIDsSealed, pathIDPageRead)},
 		{"adaptive", MoveOptions{}, FirstAdaptiveSeed, 6, nodePaths},
 		{"services", MoveOptions{Options: Options{UsesService: true}}, 1, 5, nodePaths},
 		{"sequencing", MoveOptions{Options: Options{UsesService: true, UsesSequencing: true}}, 1, 5, nodePaths},

@@ -79,7 +79,7 @@ func (r *slotRequest) queueOn(k *connection) {
 	}}
 	command.ReadsOnlyValues = r.read.Name == ledger.GetValues || r.read.Name == ledger.Balance
 	k.session.SetFollowerReads(r.world.random.drawBool(0.5))
-	k.session.QueueRead(command, resp.Version2, r.slot.number, convertPayment(r.read).Keys)
+	k.session.QueueRead(command, resp.Version2, r.slot.number, describePaymentRead(command, r.read))
 }
 
 func (r *slotRequest) checkReply(k *connection, actual result, err error) {

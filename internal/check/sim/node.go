@@ -196,7 +196,7 @@ func (n *node) startProcess() {
 	c := n.cluster
 	c.writeTrace("%v starts", n)
 	p := &process{node: n}
-	n.hasDiskFault = n.hasDiskFault || n.isDiskFull
+	n.hasDiskFault = n.hasDiskFault || n.isDiskFull || len(n.listDamagedIDFiles()) > 0
 	if n.forcesRecovery {
 		n.recoveryID = fmt.Sprint(c.now, n.disk.CountOperations())
 	} else if !n.keepsRecoverFlag || n.isForeign {
@@ -240,6 +240,7 @@ func (n *node) startProcess() {
 		FileCheckInterval: c.settings.FileCheckInterval,
 		FeedCapacity:      c.settings.FeedCapacity,
 		GetWallTime:       c.readWallTime,
+		GetSealCost:       c.getSealCost,
 	}))
 	p.startSessions()
 	n.connectToService()

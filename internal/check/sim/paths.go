@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -75,10 +77,11 @@ func listRequiredPaths() []Path {
 	paths = append(paths, leadershipPaths...)
 	paths = append(paths, transactionPaths...)
 	paths = append(paths, feedPaths...)
+	paths = append(paths, sealedPaths...)
 	paths = append(paths, programPaths...)
 	paths = append(paths, unixExpiryPaths...)
 	paths = append(paths, listPaymentPaths()...)
-	for _, injected := range faults {
+	for _, injected := range slices.Concat(faults, sealedFaults) {
 		paths = append(paths, getFaultPath(injected))
 	}
 	return append(paths, majorityLossPaths...)

@@ -55,6 +55,8 @@ type Options struct {
 	UsesService bool
 	// UsesSequencing implies UsesService, and also sends writes to the leaders' services.
 	UsesSequencing bool
+	// SealsIDs makes every seed seal request IDs and send payments. Otherwise a share of the seeds seals them.
+	SealsIDs bool
 }
 
 // Result describes one run.
@@ -80,7 +82,7 @@ const firstMixedSeed = 5000
 func Run(seed uint64, options Options) Result {
 	options.UsesSequencing = options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%4 == 0
 	options.UsesService = options.UsesService || options.UsesSequencing || seed%FirstAdaptiveSeed >= firstMixedSeed && seed%2 == 0
-	c := newCluster(seed, drawSettings(seed), options)
+	c := newCluster(seed, drawSettings(seed).drawSealCost(seed, options), options)
 	c.programs, c.usesUnixExpiry = drawProgramChecker(seed), drawUnixExpiryUse(seed)
 	defer c.closeNodes()
 	var result Result

@@ -33,6 +33,9 @@ type settings struct {
 	RetainedLogSize, SnapshotChunkSize int
 	FeedCapacity, MinStoredLogSize     int64
 
+	// SealCost, unless 0, is the result of replica.Options.GetSealCost.
+	SealCost int64
+
 	ChangesMembership bool
 	// RequiresClientLease adds clients that time the lease, and freezes beyond max_clock_pause.
 	RequiresClientLease bool

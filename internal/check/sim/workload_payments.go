@@ -17,7 +17,7 @@ const maxShortHold = 1.5
 // hasPayments reports whether the run adds the commands of package ledger to its other requests.
 func (w *workload) hasPayments() bool {
 	const stream, probability = 40, 0.3
-	return newGenerator(w.seed, stream).drawBool(probability)
+	return newGenerator(w.seed, stream).drawBool(probability) || w.options.SealsIDs
 }
 
 // drawPayments returns the payment commands that accompany one write of a pipeline.
@@ -76,7 +76,15 @@ func (r *paymentRead) queueOn(k *connection) {
 		return k.appendResult(output, result{request: r, outcome: outcome{reply: executePaymentRead(state, &r.command)}})
 	}}
 	k.session.SetFollowerReads(r.acceptsAnyNode)
-	k.session.QueueRead(command, resp.Version2, 0, convertPayment(&r.command).Keys)
+	k.session.QueueRead(command, resp.Version2, 0, describePaymentRead(command, &r.command))
+}
+
+// describePaymentRead sets execution.ReadsRequestID, and returns the arguments of read.
+func describePaymentRead(execution *session.Command, read *ledger.Command) [][]byte {
+	if execution.ReadsRequestID = read.Name == ledger.Outcome; execution.ReadsRequestID {
+		return append(convertPayment(read).Keys, []byte(read.RequestID))
+	}
+	return convertPayment(read).Keys
 }
 
 func (r *paymentRead) checkReply(k *connection, actual result, err error) {

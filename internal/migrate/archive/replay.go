@@ -152,7 +152,7 @@ func (s *Selection) GetSlots(partIndex int) slot.Set { return s.parts[partIndex]
 
 // VisitChunks visits a snapshot of a part at the end of the interval.
 func (s *Selection) VisitChunks(ctx context.Context, partIndex int, visit func(chunk []byte) error) error {
-	state := kv.NewState()
+	state := backup.NewState("")
 	defer state.Close()
 	if err := s.replayPart(ctx, partIndex, state); err != nil {
 		return err

@@ -28,7 +28,9 @@ func (s localSource) ReadStatus() (mover.Status, error) {
 func (s localSource) OpenExport(id kv.MoveID, stepSize int) (mover.Export, kv.MoveStep, error) {
 	export := &localExport{host: s.move.host}
 	err := export.host.node.UseState(export.host.ctx, func(state *kv.State) (err error) {
-		export.source, export.openStep, err = state.BeginSlotExport(id, stepSize)
+		if export.source, export.openStep, err = state.BeginSlotExport(id, stepSize); err == nil {
+			export.sealed = state.BeginSealedExport(stepSize)
+		}
 		return err
 	})
 	if errors.Is(err, kv.ErrNotExporting) {
@@ -44,13 +46,18 @@ func (s localSource) OpenExport(id kv.MoveID, stepSize int) (mover.Export, kv.Mo
 type localExport struct {
 	host     *Host
 	source   *kv.SlotExport
+	sealed   *kv.SealedExport
 	openStep kv.MoveStep
 	// isScanned is true once the last chunk has been read.
 	isScanned bool
 }
 
-// ReadBatch scans in steps, between which the event loop does its other work.
-func (e *localExport) ReadBatch(maxSize int) (batch kv.ExportBatch, err error) {
+func (e *localExport) ReadBatch(maxSize int) (kv.ExportBatch, error) {
+	return e.sealed.ReadBatch(maxSize, e.readMemory)
+}
+
+// readMemory scans in steps, between which the event loop does its other work.
+func (e *localExport) readMemory(maxSize int) (batch kv.ExportBatch, err error) {
 	for deadline := time.Now().Add(maxScanDuration); ; {
 		var next kv.ExportBatch
 		remainingSize := maxSize
@@ -71,6 +78,7 @@ func (e *localExport) ReadBatch(maxSize int) (batch kv.ExportBatch, err error) {
 }
 
 func (e *localExport) Close() {
+	e.sealed.Close()
 	_ = e.host.node.UseState(e.host.ctx, func(state *kv.State) error { // It fails only if the node is stopping.
 		state.EndSlotExport(e.source)
 		return nil

@@ -64,6 +64,8 @@ type fakeReplica struct {
 func (f *fakeReplica) GetState() *kv.State                  { return f.state }
 func (*fakeReplica) RefreshTimestamp()                      {}
 func (*fakeReplica) ComputeEpochKey() uint64                { return 1 }
+func (*fakeReplica) PrepareIDRead(*replica.IDRead) bool     { return true }
+func (*fakeReplica) EndIDRead(*replica.IDRead)              {}
 func (f *fakeReplica) GetRoute() replica.Route              { return f.route }
 func (*fakeReplica) GetFeatureVersion() raft.FeatureVersion { return raft.NewestFeatureVersion }
 func (*fakeReplica) CheckMachineMemory() error              { return nil }

@@ -47,6 +47,8 @@ type command struct {
 	read readFunc
 	// readsPayments is true if read uses request IDs or holds, and isStateless if answer ignores the connection.
 	readsPayments, isStateless bool
+	// readsRequestID is session.Command.ReadsRequestID.
+	readsRequestID bool
 	// readsOnlyValues is session.Command.ReadsOnlyValues.
 	readsOnlyValues bool
 	// isSummedOverShards is true if clients add up the replies of all masters.
@@ -80,6 +82,7 @@ type command struct {
 
 func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
+	execution.ReadsRequestID = c.readsRequestID
 	execution.EstimateExtraCost = c.estimateExtraCost
 	execution.IsWatch = c.name == "revision"
 	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
@@ -143,7 +146,7 @@ func init() {
 		{name: "void", arity: -4, role: roleWrite, keys: singleKey, parseWrite: parseVoid, isFunction: true, hasRequestID: true, usesPaymentKeys: true},
 		{name: "setlimit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetLimit, isFunction: true, hasRequestID: true},
 		{name: "balance", arity: 2, role: roleRead, keys: singleKey, read: readBalance, readsOnlyValues: true, isFunction: true},
-		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, readsPayments: true, isFunction: true},
+		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, readsRequestID: true, readsPayments: true, isFunction: true},
 		{name: "holds", arity: 3, role: roleRead, keys: singleKey, cost: scanCost, read: readHolds, readsPayments: true, isFunction: true, usesPaymentKeys: true},
 		{name: "fcall", arity: -4, role: roleWrite, keys: functionKeys, callsFunction: true},
 		{name: "fcall_ro", arity: -4, role: roleRead, keys: functionKeys, callsFunction: true},

@@ -19,11 +19,11 @@ func AssembleBackup(ctx context.Context, directory string, manifest *Manifest, c
 	if err != nil {
 		return nil, err
 	}
-	b, statesSlots := &Backup{Manifest: manifest, slotMap: slotMap, sections: make([]fileSection, len(manifest.Shards))}, manifest.statesSlots()
+	b, statesSlots := &Backup{Manifest: manifest, slotMap: slotMap, scratchDirectory: directory, sections: make([]fileSection, len(manifest.Shards))}, manifest.statesSlots()
 	idleFiles := make(chan *os.File, len(manifest.Shards))
 	var mutex sync.Mutex
 	return b, runForShards(ctx, slot.ListShards(len(manifest.Shards)), concurrency, func(ctx context.Context, shard int) error {
-		state := kv.NewState()
+		state := NewState(directory)
 		defer state.Close()
 		if err := loadState(ctx, shard, state); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -190,7 +191,7 @@ func (c *Cut) completeShardFile(ctx context.Context, shard int, memory replayMem
 		return summary, err
 	}
 	defer releaseMemory()
-	state := kv.NewState()
+	state := NewState(filepath.Dir(download.path))
 	defer state.Close()
 	if err := c.replayCopy(ctx, shard, state); err != nil {
 		return summary, err

@@ -85,7 +85,7 @@ func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*k
 		selected := slots.ComputeIntersection(b.slotMap.GetSlots(shard))
 		cursors = append(cursors, &recordCursor{reader: reader, slots: selected, timeShift: computeTimeShift(reader.Header.LogTime, logTime)})
 	}
-	state := kv.NewState()
+	state := NewState(b.scratchDirectory)
 	defer state.Close()
 	state.AdvanceTime(logTime)
 	state.ObserveTimestamp(b.Manifest.CutTimestamp)
@@ -137,10 +137,10 @@ func (c *recordCursor) collectRecord(record kv.Record) error {
 	return nil
 }
 
-// getMergeOrder puts the header, keys, holds and payments first, then the debits and credits by expiry time, and the trailer last.
+// getMergeOrder puts the header, sealed request IDs, keys, holds and payments first, then the debits and credits by expiry time, and the trailer last.
 func getMergeOrder(record *kv.Record) uint64 {
 	switch record.Kind {
-	case kv.RecordHeader, kv.RecordKey, kv.RecordHolds, kv.RecordPayment:
+	case kv.RecordHeader, kv.RecordSealedID, kv.RecordKey, kv.RecordHolds, kv.RecordPayment:
 		return 0
 	case kv.RecordRequest:
 		return uint64(record.Time)

@@ -7,7 +7,9 @@ import (
 	"io"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/shard/idfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const chunkSize = 256 << 10
@@ -52,37 +54,39 @@ func (b *Backup) streamRaisedFile(file io.Reader, consume func(io.Reader) error)
 	return pipeOutput(func(output io.Writer) error { return shardfile.WriteChunks(output, reader.Header, readChunk) }, consume)
 }
 
-// newChunkReader returns a function that returns the next chunk of snapshot, or io.EOF. Each call overwrites the previous result.
-func newChunkReader(snapshot *kv.Snapshot) func() ([]byte, error) {
+// NewState returns an empty state that keeps its sealed request IDs in unlinked files in directory, or else in that for temporary files.
+func NewState(directory string) *kv.State {
+	return kv.NewScratchState(func() (idfile.ScratchFile, error) { return vfs.CreateUnlinkedFile(directory) })
+}
+
+// newChunkReader returns a function that returns the next chunk of reader, or io.EOF. Each call overwrites the previous result.
+func newChunkReader(reader kv.StateReader) func() ([]byte, error) {
 	var chunk []byte
-	isLast := false
-	return func() ([]byte, error) {
-		if isLast {
-			return nil, io.EOF
-		}
-		for chunk = chunk[:0]; !isLast && len(chunk) < chunkSize; {
-			chunk, isLast = snapshot.AppendChunk(chunk)
-		}
-		return chunk, nil
+	return func() (_ []byte, err error) {
+		chunk, err = reader.ReadChunk(chunk)
+		return chunk, err
 	}
 }
 
 func writeState(output io.Writer, state *kv.State, header shardfile.Header) error {
-	snapshot := state.BeginSnapshot()
+	snapshot := state.OpenReader(chunkSize)
 	defer snapshot.Close()
 	return shardfile.WriteChunks(output, header, newChunkReader(snapshot))
 }
 
 // VisitStateChunks visits a snapshot of state. A chunk is valid only during the call.
 func VisitStateChunks(ctx context.Context, state *kv.State, visit func(chunk []byte) error) error {
-	snapshot := state.BeginSnapshot()
+	snapshot := state.OpenReader(chunkSize)
 	defer snapshot.Close()
 	for readChunk := newChunkReader(snapshot); ; {
 		chunk, err := readChunk()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err := cmp.Or(context.Cause(ctx), visit(chunk)); err != nil {
+		if err = cmp.Or(err, context.Cause(ctx)); err == nil {
+			err = visit(chunk)
+		}
+		if err != nil {
 			return err
 		}
 	}

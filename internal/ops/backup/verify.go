@@ -31,6 +31,8 @@ type Backup struct {
 	slotMap       *slot.Map
 	// sections replaces Directory in a result of AssembleBackup.
 	sections []fileSection
+	// scratchDirectory is the argument of NewState.
+	scratchDirectory string
 }
 
 // OpenBackup verifies every byte of the backup in directory, and decodes every record.

@@ -39,7 +39,7 @@ func (s *State) executeCommand(command *Command) Result {
 	}
 	recorder := &s.feed.recorder
 	outer := recorder.command
-	recorder.command = command
+	recorder.command, s.retention = command, command.Retention
 	result := getOperation(command.Op).execute(s, command)
 	recorder.endChange(&result)
 	recorder.command = outer

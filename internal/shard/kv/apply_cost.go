@@ -17,7 +17,7 @@ const (
 // since the restore, would take.
 func (s *State) GetApplyCost() time.Duration {
 	return time.Duration(s.commandCount)*commandCost + time.Duration(s.GetChangedIDCount())*idCost + time.Duration(s.keys.cells.changeCount)*keyCellCost +
-		time.Duration(s.holds.cells.changeCount+s.payments.cells.changeCount)*paymentCellCost + time.Duration(s.copiedSize/copiedBytesPerNanosecond)
+		time.Duration(s.holds.cells.changeCount+s.payments.cells.changeCount+s.longPayments.cells.changeCount)*paymentCellCost + time.Duration(s.copiedSize/copiedBytesPerNanosecond)
 }
 
 func (s *State) resetApplyCost() {

@@ -22,8 +22,12 @@ var errChecksumMismatch = errors.New("a stored key, value, request ID, hold, fee
 // CheckIntegrity returns an error once a lookup has found corrupt memory. The caller must call it after
 // it has read values or results, and must discard them if it fails.
 func (s *State) CheckIntegrity() error {
+	if s.sealed.err != nil {
+		return s.sealed.err
+	}
 	if !s.keys.isIntact() || !s.requests.isIntact() || s.keys.seed != s.requests.seed ||
-		!s.holds.isIntact() || !s.payments.isIntact() || s.holds.seed != s.payments.seed || s.feed.ring.isCorrupt || s.slots != nil && s.slots.isCorrupt {
+		!s.holds.isIntact() || !s.payments.isIntact() || !s.longPayments.isIntact() || s.longPayments.seed != s.payments.seed ||
+		s.holds.seed != s.payments.seed || s.feed.ring.isCorrupt || s.slots != nil && s.slots.isCorrupt {
 		return errChecksumMismatch
 	}
 	return nil

@@ -30,13 +30,15 @@ func (s *State) prepareRequest(command *Command, sign int64, prepared *preparedR
 // executeRequest executes a debit or a credit, unless its request ID is remembered.
 func (s *State) executeRequest(prepared *preparedRequest) Result {
 	if first, found := s.requests.findRequest(prepared.digest); found && !defect.NoDeduplication {
-		if first.change != prepared.change {
-			return Result{Kind: ResultIDConflict}
-		}
-		return first.getResult()
+		return first.answerRepeat(prepared)
 	}
-	if s.hasPayments() && s.loadPayment(prepared.requestName, &s.current) {
+	if s.hasPayments() && s.loadRecentPayment(prepared.requestName, &s.current) {
 		return s.answerFromPayment(prepared)
+	}
+	if s.HasSealedIDs() {
+		if result, found := s.answerFromSealedID(prepared); found {
+			return result
+		}
 	}
 	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.owner)), change: prepared.change}
 	s.changeBalance(prepared, &current)
@@ -46,6 +48,26 @@ func (s *State) executeRequest(prepared *preparedRequest) Result {
 	}
 	s.putRequest(&prepared.requestName, &current, expiry)
 	return current.getResult()
+}
+
+func (r *request) answerRepeat(prepared *preparedRequest) Result {
+	if r.change != prepared.change {
+		return Result{Kind: ResultIDConflict}
+	}
+	return r.getResult()
+}
+
+func (s *State) answerFromSealedID(prepared *preparedRequest) (result Result, found bool) {
+	id, stored := s.sealed.findID(prepared.computeRecordKey(), s.GetTime()), &s.current
+	stored.requestName, stored.isOpenHold, stored.isPinned = prepared.requestName, false, false
+	var first request
+	switch hasRequest := first.decodeRequest(id.request.Data) != nil; {
+	case s.loadSealedPayment(&id, stored) && (!hasRequest || !stored.isReplacedBy(&first, id.request.Expiry)):
+		return s.answerFromPayment(prepared), true
+	case hasRequest:
+		return first.answerRepeat(prepared), true
+	}
+	return Result{}, false
 }
 
 func (s *State) computeRequestExpiry(retention time.Duration) raft.LogTime {
@@ -66,6 +88,7 @@ func (s *State) answerFromPayment(prepared *preparedRequest) Result {
 	case useBlocked:
 		balance, _ := s.GetBalance(prepared.owner)
 		stored.Status, stored.outcome, stored.numbers = StatusVoided, outcomeVoided, append(stored.numbers, balance.Available)
+		s.retention = prepared.retention
 		s.putPayment(stored, prepared.retention)
 	case useRepeat:
 	default:
@@ -109,10 +132,12 @@ func (r *request) getResult() Result {
 
 // IsDuplicateRequest reports whether encoded, a value of AppendCommand, has a request ID that is remembered.
 // Applying it now would add no record, except for the ATTEMPT keys of an authorization that was voided before it arrived.
+// It is also true for the few new IDs that match a filter.
 func (s *State) IsDuplicateRequest(encoded []byte) bool {
 	var command Command
 	if DecodeCommand(encoded, &command) != nil || command.Validate() != nil || len(command.RequestID) == 0 && !command.isValidRequest() {
 		return false
 	}
-	return s.loadRequestID(newRequestName(command.Keys[0], command.RequestID), new(storedPayment))
+	found, isKnown := s.FindRequestID(command.Keys[0], command.RequestID)
+	return found || !isKnown
 }

@@ -89,7 +89,7 @@ func (s *State) storeEffect(effect *FeedEffect, expiry raft.LogTime) {
 	}
 	name := newRequestName(effect.Key, effect.RequestID)
 	if effect.Kind != EffectPutRequest {
-		s.storePayment(effect.Kind, &name, expiry, effect.payment)
+		s.storePayment(effect.Kind, &name, expiry, false, effect.payment)
 	} else if stored := effect.request; expiry > s.GetTime() {
 		stored.digest, stored.slot = name.digest, uint16(slot.ComputeSlot(name.owner))
 		s.requests.addRequest(&stored, expiry)

@@ -45,7 +45,7 @@ func (s *State) LimitIndexGrowth(maxSize int64) { s.maxIndexGrowth = maxSize }
 func (s *State) estimateIndexGrowth() int64 {
 	// The deferred entries of each index are freed before the next is built.
 	var growth, peak int64
-	for _, index := range [...]*hashIndex{&s.keys.index, &s.holds.index, &s.payments.index, &s.requests.index} {
+	for _, index := range [...]*hashIndex{&s.keys.index, &s.holds.index, &s.payments.index, &s.longPayments.index, &s.requests.index} {
 		growth += index.estimateBuiltSize()
 		peak = max(peak, growth)
 		growth -= int64(index.deferredCount) * entrySize

@@ -70,8 +70,8 @@ func (s *State) importRecord(record *Record) error {
 	move := &s.slots.Move
 	move.ReservedSize = max(0, move.ReservedSize-int64(len(record.stored.encoded)+recordOverhead))
 	expiry := move.convertExpiry(record.Time)
-	if record.Kind == RecordRequest {
-		s.addLiveRequest(&Record{Time: expiry, stored: record.stored})
+	if record.Kind != RecordKey && record.Kind != RecordHolds {
+		s.overwriteID(record, expiry)
 		return nil
 	}
 	table := s.getTable(record.Kind)
@@ -125,9 +125,7 @@ func (s *State) importEffects(step *MoveStep) (isValid bool) {
 func (s *State) removeEarlierUse(effect *FeedEffect) {
 	name := newRequestName(effect.Key, effect.RequestID)
 	key := name.computeRecordKey()
-	if lookup := s.payments.findKey(key[:]); lookup.isStored {
-		s.payments.removeRecord(&lookup)
-	}
+	s.removePaymentRecord(key[:])
 	if isVoidedDebit := s.target.decodePayment(effect.payment, effect.Key) == nil && s.target.kind == kindDebit; !isVoidedDebit {
 		s.requests.removeRequest(name.digest)
 	}

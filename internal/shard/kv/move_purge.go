@@ -127,7 +127,7 @@ func findRecordSlot(kind RecordKind, name []byte) int {
 		return slot.ComputeSlot(name)
 	case kind == RecordHolds && hasOwner:
 		return slot.ComputeSlot(owner)
-	case (kind == RecordPayment || kind == RecordRequest) && len(name) == len(paymentKey{}):
+	case (kind == RecordPayment || kind == recordLongPayment || kind == RecordRequest) && len(name) == len(paymentKey{}):
 		return paymentKey(name).getSlot()
 	}
 	return slot.Count

@@ -33,11 +33,11 @@ func (s *State) ExportSlotStatus() SlotStatus {
 // appendRaiseEffects appends an effect for each raise of an open hold, from the newest, up to maxExportedRemainderSize.
 func (s *State) appendRaiseEffects(buffer, owner, holdID []byte) []byte {
 	var hold, raise storedPayment
-	if !s.loadPayment(newRequestName(owner, holdID), &hold) || !hold.isOpenHold || hold.kind.isCursor() || s.isListPinned(&hold) {
+	if !s.loadRecentPayment(newRequestName(owner, holdID), &hold) || !hold.isOpenHold || hold.kind.isCursor() || s.isListPinned(&hold) {
 		return buffer
 	}
 	for id := bytes.Clone(decodeChangeList(hold.payload).lastID); len(id) > 0; id = bytes.Clone(raise.charges[0].key) {
-		if !s.loadPayment(newRequestName(owner, id), &raise) || raise.kind != kindRaise || !bytes.Equal(raise.payload, holdID) {
+		if !s.loadRecentPayment(newRequestName(owner, id), &raise) || raise.kind != kindRaise || !bytes.Equal(raise.payload, holdID) {
 			break
 		}
 		effect := FeedEffect{Kind: EffectPutPayment, Key: owner, RequestID: id, payment: appendPayment(nil, &raise.payment, owner)}

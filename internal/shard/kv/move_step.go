@@ -254,7 +254,10 @@ func (s *State) applyMoveStep(step *MoveStep) (isApplied bool) {
 	case StepPurge:
 		return s.purgeRecords(step.Data)
 	default:
-		return t.endPurge(step.Number)
+		if isApplied = t.endPurge(step.Number); isApplied {
+			s.sealed.dropSlots(t.ListSlots(SlotAbsent))
+		}
+		return isApplied
 	}
 }
 

@@ -98,11 +98,11 @@ func (s *State) changePayment(kind EffectKind, stored *storedPayment) {
 		f.recorder.recordPayment(&f.context, kind, stored, s.encoding)
 	}
 	s.changedIDCount++
-	s.storePayment(kind, &stored.requestName, stored.expiry, s.encoding)
+	s.storePayment(kind, &stored.requestName, stored.expiry, s.isLongExpiry(stored.expiry), s.encoding)
 }
 
 // storePayment changes the tables for an effect whose payment is encoded.
-func (s *State) storePayment(kind EffectKind, name *requestName, expiry raft.LogTime, encoded []byte) {
+func (s *State) storePayment(kind EffectKind, name *requestName, expiry raft.LogTime, isLong bool, encoded []byte) {
 	if kind == EffectPutHold {
 		s.holds.putEntry(name.owner, name.digest.getPosition(), name.id, holdEntry{deadline: expiry, payment: encoded})
 		return
@@ -111,6 +111,5 @@ func (s *State) storePayment(kind EffectKind, name *requestName, expiry raft.Log
 		s.holds.removeEntry(name.owner, name.digest.getPosition(), name.id)
 	}
 	key := name.computeRecordKey()
-	lookup := s.payments.findKey(key[:])
-	s.payments.putRecord(&lookup, key[:], &keyContents{value: encoded, expiry: expiry})
+	s.putPaymentRecord(key[:], encoded, expiry, isLong)
 }

@@ -14,11 +14,12 @@ var operationNames = [len(operations)]string{
 	OpSetBit: "setbit", OpSetExpired: "set", OpCopy: "copy", OpRename: "rename", OpEffects: "eval", OpStoreScript: "script", OpFlushScripts: "script",
 	OpExpireHold: "hold-expired", OpExpireKeys: "expired", OpFeedStart: "start", OpRaisesExtended: "raises-extended",
 	OpMoveStep: "move", OpCreateSlotTable: "move", OpSlotsOut: "slots-out", OpSlotsIn: "slots-in", OpSlotsReset: "slots-reset",
+	OpSealIDs: "seal",
 }
 
 // IsEvent reports whether no client sends op.
 func (op Op) IsEvent() bool {
-	return op == OpExpireHold || op == OpExpireKeys || getOperation(op).execute == nil
+	return op == OpExpireHold || op == OpExpireKeys || op == OpSealIDs || getOperation(op).execute == nil
 }
 
 // HasAmount reports whether the command has an amount, which may be 0.

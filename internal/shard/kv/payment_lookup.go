@@ -47,39 +47,76 @@ type storedPayment struct {
 
 // loadRequestID finds name in any table. If it returns false, stored is an empty payment with that name.
 func (s *State) loadRequestID(name requestName, stored *storedPayment) (found bool) {
-	if s.loadPayment(name, stored) {
+	hasPayment := s.loadRecentPayment(name, stored)
+	if hasPayment && (stored.isOpenHold || stored.isPinned || !s.isPinningEnabled()) {
 		return true
 	}
-	first, found := s.requests.findRequest(name.digest)
-	if found {
-		first.convertToPayment(name.owner, &stored.payment)
-		stored.expiry = s.requests.getLastExpiry()
+	encoded, expiry := s.requests.findEncodedRequest(name.digest)
+	if !hasPayment && s.HasSealedIDs() {
+		id := s.sealed.findID(name.computeRecordKey(), s.GetTime())
+		if hasPayment = s.loadSealedPayment(&id, stored); encoded == nil {
+			encoded, expiry = id.request.Data, id.request.Expiry
+		}
 	}
-	return found
+	var first request
+	if first.decodeRequest(encoded) == nil || hasPayment && !stored.isReplacedBy(&first, expiry) {
+		return hasPayment
+	}
+	first.convertToPayment(name.owner, &stored.payment)
+	stored.expiry = max(expiry, s.requests.getLastExpiry())
+	return true
 }
 
-// loadPayment is loadRequestID without State.requests.
+// isReplacedBy reports whether first, which has the ID of p, is a later use of it. A slot move lets the earlier one outlast its
+// expiry at the source, and cannot remove it once it is sealed. The payment of a voided debit always hides its own request.
+func (p *storedPayment) isReplacedBy(first *request, expiry raft.LogTime) bool {
+	isSameDebit := p.kind == kindDebit && p.fingerprint == computeChangeFingerprint(first.change) && p.numbers[0] == first.remaining
+	return expiry > p.expiry && !isSameDebit
+}
+
+// loadPayment is loadRequestID without the requests.
 func (s *State) loadPayment(name requestName, stored *storedPayment) (found bool) {
+	return s.loadRecentPayment(name, stored) || s.HasSealedIDs() && s.loadSealedPayment(new(s.sealed.findID(name.computeRecordKey(), s.GetTime())), stored)
+}
+
+// loadRecentPayment is loadPayment without the sealed sets.
+func (s *State) loadRecentPayment(name requestName, stored *storedPayment) (found bool) {
 	entry, found := s.holds.findEntry(name.owner, name.digest.getPosition(), name.id)
 	stored.requestName, stored.isOpenHold, stored.expiry = name, found, entry.deadline
 	encoded := entry.payment
 	if !found {
 		key := name.computeRecordKey()
-		lookup := s.payments.findKey(key[:])
-		encoded, found = s.payments.readValue(&lookup), lookup.isLive
+		table, lookup := s.findPaymentRecord(key[:])
+		encoded, found = table.readValue(&lookup), lookup.isLive
 		_, stored.expiry = lookup.getVisible()
 	}
 	stored.isPinned = found && stored.expiry == noExpiry && !stored.isOpenHold
-	if found && stored.decodePayment(encoded, name.owner) != nil {
-		found, stored.isOpenHold, s.payments.isCorrupt = false, false, true
-	}
 	if !found {
 		stored.resetFields(kindBlocked)
 	}
-	return found
+	return found && s.decodeStoredPayment(encoded, stored)
 }
 
-func (s *State) hasPayments() bool { return s.holds.live.count+s.payments.live.count > 0 }
+// loadSealedPayment follows a loadRecentPayment that has found nothing.
+func (s *State) loadSealedPayment(id *sealedID, stored *storedPayment) (found bool) {
+	if id.payment.set == nil {
+		return false
+	}
+	stored.expiry = id.payment.Expiry
+	return s.decodeStoredPayment(id.payment.Data[len(paymentKey{}):], stored)
+}
+
+func (s *State) decodeStoredPayment(encoded []byte, stored *storedPayment) (isValid bool) {
+	if isValid = stored.decodePayment(encoded, stored.owner) == nil; !isValid {
+		stored.isOpenHold, s.payments.isCorrupt = false, true
+		stored.resetFields(kindBlocked)
+	}
+	return isValid
+}
+
+func (s *State) hasPayments() bool {
+	return s.holds.live.count+s.payments.live.count+s.longPayments.live.count > 0
+}
 
 func (r *request) convertToPayment(key []byte, p *payment) {
 	kind, amount := kindCredit, r.change

@@ -170,9 +170,11 @@ func TestCaptureDetectsEveryBitFlipInItsRecords(t *testing.T) {
 	for _, kind := range tableKinds {
 		for bit, bitCount := 0, 1; bit < bitCount; bit++ {
 			state := newUpgradedState(t)
-			if applyCommand(t, state, hold); kind == RecordPayment {
+			if applyCommand(t, state, hold); kind == RecordPayment || kind == recordLongPayment {
 				state.AdvanceTime(raft.LogTime(holdDuration))
 				applyCommand(t, state, newSettlement(OpExpireHold, hold))
+				key := state.target.computeRecordKey()
+				state.putPaymentRecord(key[:], appendPayment(nil, &state.target.payment, hold.Keys[0]), state.target.expiry, kind == recordLongPayment)
 			}
 			require.NoError(t, state.CheckIntegrity())
 			var record keyRecord

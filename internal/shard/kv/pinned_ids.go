@@ -47,7 +47,7 @@ func (s *State) isListPinned(hold *storedPayment) bool {
 	}
 	name := newRequestName(hold.owner, lastID)
 	key := name.computeRecordKey()
-	lookup := s.payments.findKey(key[:])
+	lookup := s.longPayments.findKey(key[:])
 	return lookup.isLive && lookup.record.expiry == noExpiry
 }
 

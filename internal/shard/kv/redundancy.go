@@ -27,7 +27,7 @@ func (s *State) ListLookupMemory(key, requestID []byte) [][]byte {
 	if requestID == nil {
 		return append(s.keys.index.listMemory(s.keys.seed.computeHash(key)), viewBytes(&s.keys.seed), viewBytes(&s.keys.now))
 	}
-	t := &s.requests
+	t := s.requests
 	hash := t.computeHash(computeRequestDigest(key, requestID))
 	variables := append(t.index.listMemory(hash), viewBytes(&t.seed))
 	for target := range t.index.findReferences(hash) {

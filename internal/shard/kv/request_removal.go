@@ -1,9 +1,5 @@
 package kv
 
-import (
-	"sort"
-)
-
 // removalSet marks the requests of one block that were removed before their expiry. They keep their bytes until
 // then, but have no index entry. A nil set is empty.
 type removalSet [requestBlockSize/requestPrefixSize/64 + 1]uint64
@@ -24,31 +20,21 @@ func (s *removalSet) containsRequest(target reference) bool {
 
 // removeRequest removes the live request with digest, if there is one.
 func (t *requestTable) removeRequest(digest requestDigest) {
-	if _, found := t.findRequest(digest); !found {
+	_, target, found := t.locateRequest(digest)
+	if !found {
 		return
 	}
-	hash := t.computeHash(digest)
-	for target := range t.index.findReferences(hash) {
-		block := &t.blocks[target/requestBlockSize]
-		offset, live := block.start.value+queueOffset(target%requestBlockSize), &block.queue.live
-		stored, encoded := t.readAt(target)
-		if offset < live.start.value || stored.digest != digest {
-			continue
-		}
-		index := sort.Search(len(live.cohorts), func(index int) bool { return live.cohorts[index].end > offset })
-		if index == len(live.cohorts) || !live.cohorts[index].isIntact() {
-			t.isCorrupt = true
-			return
-		}
-		group := &live.cohorts[index]
-		change := totals{count: 1, hash: computeRequestHash(encoded, group.expiry)}.negateTotals()
-		group.addTotals(change)
-		group.checksum = group.computeChecksum()
-		t.live.addTotals(change)
-		t.index.removeEntry(newIndexEntry(hash, target))
-		block.markRemoved(target)
+	group := t.findCohort(target)
+	if group == nil {
 		return
 	}
+	_, encoded := t.readAt(target)
+	change := totals{count: 1, hash: computeRequestHash(encoded, group.expiry)}.negateTotals()
+	group.addTotals(change)
+	group.checksum = group.computeChecksum()
+	t.live.addTotals(change)
+	t.index.removeEntry(newIndexEntry(t.computeHash(digest), target))
+	t.blocks[target/requestBlockSize].markRemoved(target)
 }
 
 func (b *requestBlock) markRemoved(target reference) {

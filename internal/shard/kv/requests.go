@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -59,6 +60,34 @@ func (t *requestTable) computeHash(digest requestDigest) keyHash {
 
 // findRequest returns the live request with digest.
 func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
+	stored, _, found := t.locateRequest(digest)
+	return stored, found
+}
+
+// findEncodedRequest is findRequest with the expiry time. It returns nil for a missing request.
+func (t *requestTable) findEncodedRequest(digest requestDigest) (encoded []byte, expiry raft.LogTime) {
+	if _, target, found := t.locateRequest(digest); found {
+		if group := t.findCohort(target); group != nil {
+			_, encoded = t.readAt(target)
+			return encoded, group.expiry
+		}
+	}
+	return nil, 0
+}
+
+// findCohort takes a live request. It returns nil if it finds corrupt memory.
+func (t *requestTable) findCohort(target reference) *cohort {
+	block := &t.blocks[target/requestBlockSize]
+	offset, cohorts := block.start.value+queueOffset(target%requestBlockSize), block.queue.live.cohorts
+	index := sort.Search(len(cohorts), func(index int) bool { return cohorts[index].end > offset })
+	if index == len(cohorts) || !cohorts[index].isIntact() {
+		t.isCorrupt = true
+		return nil
+	}
+	return &cohorts[index]
+}
+
+func (t *requestTable) locateRequest(digest requestDigest) (request, reference, bool) {
 	hash := t.computeHash(digest)
 	for target := range t.index.findReferences(hash) {
 		block := &t.blocks[target/requestBlockSize]
@@ -71,10 +100,10 @@ func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
 			t.isCorrupt = true
 		}
 		if stored.digest == digest {
-			return stored, true
+			return stored, target, true
 		}
 	}
-	return request{}, false
+	return request{}, 0, false
 }
 
 // addRequest remembers r until expiry.

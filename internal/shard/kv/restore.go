@@ -20,6 +20,13 @@ func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
 		switch record.Kind {
 		case recordChangeLog, recordScript, recordFeedHeader, recordFeedData, recordExpiredKey, recordSlots, recordMoveTail:
 			return nil
+		case recordSealedSets:
+			return nil
+		case RecordSealedID:
+			return visitFilePart(record.Value, visit)
+		case recordLongPayment:
+			record.Kind, record.isLong = RecordPayment, true
+			return visit(*record)
 		default:
 			return visit(*record)
 		}
@@ -69,7 +76,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		if version >= cutsSnapshotVersion {
 			record.Timestamp, record.limitOffset = readTimestamp(reader), WallTime(reader.ReadInt())
 		}
-	case RecordKey, RecordHolds, RecordPayment, recordExpiredKey:
+	case RecordKey, RecordHolds, RecordPayment, recordLongPayment, recordExpiredKey:
 		record.readTableRecord(reader, unread)
 	case RecordRequest:
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
@@ -84,7 +91,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		record.changes = readChangeLog(reader)
 	case recordFeedHeader:
 		record.feedHeader = readFeedHeader(reader)
-	case recordFeedData, recordScript, recordSlots, recordMoveTail:
+	case recordSealedSets, RecordSealedID, recordFeedData, recordScript, recordSlots, recordMoveTail:
 		record.Value = reader.ReadBytes()
 	default:
 		reader.Fail("snapshot record kind %d is unknown", record.Kind)
@@ -120,6 +127,10 @@ func (s *State) restoreRecord(record *Record) error {
 		return s.restoreSlots(record.Value)
 	case recordMoveTail:
 		return s.restoreMoveTail(record.Value)
+	case recordSealedSets:
+		return s.sealed.restoreSets(record.Value)
+	case RecordSealedID:
+		return s.sealed.restoreFilePart(record.Value)
 	case recordScript:
 		s.scripts.addScript(record.Value)
 	case recordFeedHeader:
@@ -138,6 +149,14 @@ func (s *State) getTable(kind RecordKind) *keyTable {
 	return s.listTables()[slices.Index(tableKinds[:], kind)]
 }
 
+// selectTable is getTable for a record that is being added.
+func (s *State) selectTable(kind RecordKind, expiry raft.LogTime) *keyTable {
+	if kind == RecordPayment {
+		return s.selectPaymentTable(expiry, false)
+	}
+	return s.getTable(kind)
+}
+
 func (s *State) addLiveRequest(record *Record) {
 	if record.Time > s.keys.now.value {
 		s.requests.addEncodedRequest(record.stored.encoded, record.Time)
@@ -147,6 +166,9 @@ func (s *State) addLiveRequest(record *Record) {
 func (s *State) buildIndexes(runner parallel.Runner) error {
 	if s.estimateIndexGrowth() > s.maxIndexGrowth {
 		return ErrIndexTooLarge
+	}
+	if err := s.sealed.openFiles(runner); err != nil {
+		return err
 	}
 	for index, table := range s.listTables() {
 		readRecord := func(cell reference) (record keyRecord) {
@@ -178,12 +200,19 @@ func describeDuplicate(itemName string, hashSlot int) error {
 // snapshot must be added too, and a trailer is ignored. record.Time must be on the log clock of s. Requests should be added
 // in order of expiry, because each decrease of the expiry time may need another queue.
 func (s *State) AddRecord(record *Record) error {
+	s.sealed.isMerging = s.sealed.isMerging || record.Kind == RecordSealedID
+	if s.sealed.isMerging && (record.Kind == RecordSealedID || record.Kind == RecordPayment || record.Kind == RecordRequest) {
+		return s.mergeRecord(record)
+	}
 	switch record.Kind {
 	case RecordHeader:
 		s.observeGeneration(record.lastGeneration)
 		s.ObserveTimestamp(record.Timestamp)
 	case RecordKey, RecordHolds, RecordPayment:
-		table := s.getTable(record.Kind)
+		table := s.selectTable(record.Kind, record.Time)
+		if record.isLong {
+			table = &s.longPayments
+		}
 		lookup := table.findKey(record.stored.key)
 		if lookup.isStored {
 			return describeDuplicate("key", record.GetSlot())

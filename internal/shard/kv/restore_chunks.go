@@ -171,7 +171,7 @@ func (s *State) reserveRuns(chunk *scannedChunk) error {
 				s.requests.reserveRun(run, chunk.records[run.start:run.end])
 			}
 		case run.kind.isTableKind():
-			s.getTable(run.kind).reserveRun(run, chunk)
+			s.selectTable(run.kind, run.expiry).reserveRun(run, chunk)
 			s.holds.holdCount += run.holdCount
 			s.keys.hasUndeclaredAttributes = s.keys.hasUndeclaredAttributes || run.hasExtendedAttributes && !s.hasExtendedRecords()
 		default:
@@ -218,7 +218,7 @@ func (s *State) copyRuns(chunk *scannedChunk) {
 		case run.kind == RecordRequest:
 			s.requests.copyRun(run, chunk)
 		default:
-			s.getTable(run.kind).copyRun(run, chunk)
+			s.selectTable(run.kind, run.expiry).copyRun(run, chunk)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *State) getRememberedSize(command *Command) int {
 	}
 	name := newRequestName(command.Keys[0], command.RequestID)
 	key := name.computeRecordKey()
-	lookup := s.payments.findKey(key[:])
+	_, lookup := s.findPaymentRecord(key[:])
 	value, _ := lookup.getVisible()
 	return len(value)
 }

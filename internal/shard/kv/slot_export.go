@@ -40,7 +40,9 @@ type SlotExport struct {
 	// tables and requests hold what the scan has yet to visit.
 	tables       []*tableExport
 	requestTable *requestTable
-	requests     []queueCursor
+	// idTables is retained, because a seal may replace the tables.
+	idTables *idTables
+	requests []queueCursor
 
 	// chunks are complete, and openChunk follows them.
 	chunks    fifo.Queue[MoveStep]
@@ -84,7 +86,7 @@ func (s *State) BeginSlotExport(id MoveID, stepSize int) (*SlotExport, MoveStep,
 		return nil, MoveStep{}, fmt.Errorf("%w %d", ErrNotExporting, id)
 	}
 	e := &SlotExport{
-		slots: s.slots.moving, stepSize: min(stepSize, MaxValueSize), requestTable: &s.requests,
+		slots: s.slots.moving, stepSize: min(stepSize, MaxValueSize), requestTable: s.requests, idTables: s.idTables.retainTables(),
 		position: EffectPosition{RecordCount: s.feed.ring.end.recordCount},
 	}
 	for _, digest := range s.scripts.digests { // Applications that have loaded one expect it on every shard.
@@ -118,6 +120,7 @@ func (s *State) EndSlotExport(e *SlotExport) {
 		e.endFirstTable()
 	}
 	s.slots.exports = slices.DeleteFunc(s.slots.exports, func(other *SlotExport) bool { return other == e })
+	s.releaseTables(e.idTables)
 	*e = SlotExport{}
 }
 

@@ -18,8 +18,10 @@ const MaxSnapshotStepSize = MaxValueSize + 2*snapshotStepSize
 // It shares the goroutine of the State.
 type Snapshot struct {
 	state *State
-	// tables corresponds to State.listTables.
+	// tables corresponds to sources, the result of State.listTables at the start. idTables is retained until Close.
 	tables   [tableCount]keySnapshot
+	sources  [tableCount]*keyTable
+	idTables *idTables
 	requests requestSnapshot
 	// header includes the change log and the scripts, and is nil once it has been written.
 	header, trailer []byte
@@ -32,12 +34,15 @@ func (s *State) BeginSnapshot() *Snapshot {
 	}
 	snapshot := &Snapshot{
 		state:    s,
-		requests: requestSnapshot{table: &s.requests},
+		sources:  s.listTables(),
+		idTables: s.idTables.retainTables(),
+		requests: requestSnapshot{table: s.requests},
 		header:   s.encodeSnapshotHeader(),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
 	snapshot.header = s.scripts.appendElements(s.changes.appendElement(s.beginFeedSnapshot(s.slots.appendElement(snapshot.header))))
-	for index, table := range s.listTables() {
+	snapshot.header = s.sealed.appendElement(snapshot.header)
+	for index, table := range snapshot.sources {
 		table.snapshot = &snapshot.tables[index]
 		*table.snapshot = keySnapshot{kind: tableKinds[index], now: table.now.value, sweepTime: table.getSweepTime(), ranges: make([]cellRange, len(table.cells.arrays))}
 		for class, array := range table.cells.arrays {
@@ -100,7 +105,7 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 
 // findNextTable returns the first table that is not copied completely, or nil.
 func (s *Snapshot) findNextTable() *keyTable {
-	for _, table := range s.state.listTables() {
+	for _, table := range s.sources {
 		if !table.snapshot.isComplete() {
 			return table
 		}
@@ -116,7 +121,10 @@ func (s *Snapshot) GetRetainedSize() int64 {
 	for index := range s.tables {
 		size += int64(s.tables[index].preservedSize)
 	}
-	for _, queue := range s.state.requests.queues {
+	if s.idTables != s.state.idTables {
+		size += s.idTables.memoryUsage
+	}
+	for _, queue := range s.requests.table.queues {
 		size += int64(queue.storedStart - queue.getNeededStart())
 	}
 	return size
@@ -127,12 +135,16 @@ func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.tables[0] 
 // Close ends the snapshot, complete or not. It is idempotent.
 func (s *Snapshot) Close() {
 	if s.isOpen() {
-		for _, table := range s.state.listTables() {
+		for _, table := range s.sources {
 			table.snapshot = nil
 		}
 		s.requests.unpinQueues()
 		s.state.feed.ring.unpinUpTo(s.state.feed.ring.pinnedEnd)
+		s.state.releaseTables(s.idTables)
+	} else if s.idTables != nil { // The state has been closed.
+		s.idTables.Release()
 	}
+	s.idTables = nil
 }
 
 // keySnapshot copies the cells in memory order. A cell that is about to change before its turn is

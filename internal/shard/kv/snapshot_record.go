@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/idfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -40,11 +41,11 @@ const (
 )
 
 // tableKinds corresponds to State.listTables.
-var tableKinds = [tableCount]RecordKind{RecordKey, RecordHolds, RecordPayment}
+var tableKinds = [tableCount]RecordKind{RecordKey, RecordHolds, RecordPayment, recordLongPayment}
 
 // GetRank returns a number that does not decrease along the records of a snapshot.
 func (k RecordKind) GetRank() int {
-	return [...]int{RecordHeader: 1, RecordKey: 2, RecordHolds: 3, RecordPayment: 4, RecordRequest: 5, RecordTrailer: 6}[k]
+	return [...]int{RecordHeader: 1, RecordSealedID: 2, RecordKey: 3, RecordHolds: 4, RecordPayment: 5, RecordRequest: 6, RecordTrailer: 7}[k]
 }
 
 // Record is one item of a snapshot.
@@ -67,6 +68,9 @@ type Record struct {
 	hash       uint64
 	changes    *changeLog
 	feedHeader *feedHeader
+	// sealed is set in a RecordSealedID. isLong marks a RecordPayment that was a recordLongPayment.
+	sealed idfile.Record
+	isLong bool
 }
 
 // GetSlot returns the hash slot of the key that a record other than the header and the trailer belongs to.
@@ -74,7 +78,9 @@ func (r *Record) GetSlot() int {
 	switch r.Kind {
 	case RecordRequest:
 		return int(r.request.slot)
-	case RecordPayment:
+	case RecordSealedID:
+		return getSealedSlot(r.sealed)
+	case RecordPayment, recordLongPayment:
 		return paymentKey(r.stored.key).getSlot()
 	default:
 		return slot.ComputeSlot(r.Key)
@@ -83,7 +89,7 @@ func (r *Record) GetSlot() int {
 
 // CountRequestIDs returns what the record contributes to State.CountRequestIDs.
 func (r *Record) CountRequestIDs() int {
-	if r.Kind == RecordRequest || r.Kind == RecordPayment {
+	if r.Kind == RecordRequest || r.Kind == RecordPayment || r.Kind == RecordSealedID {
 		return 1
 	}
 	return r.holdCount
@@ -124,7 +130,7 @@ func (r *Record) readTableRecord(reader *wire.Reader, unread []byte) {
 	case !isValid:
 	case r.Kind == RecordKey || r.Kind == recordExpiredKey:
 		r.Key, r.Value, isValid = stored.key, stored.value, stored.isWithinKeyLimits()
-	case r.Kind == RecordPayment:
+	case r.Kind == RecordPayment || r.Kind == recordLongPayment:
 		isValid = len(stored.key) == len(paymentKey{}) && r.GetSlot() < slot.Count
 	default:
 		entries, err := appendHoldEntries(make([]holdEntry, 0, maxLeafSize), stored)

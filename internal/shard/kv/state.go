@@ -27,15 +27,18 @@ const MaxMemoryUsage = 8 << 30
 
 // State is the state of one replica. Call Close to free its memory.
 type State struct {
-	keys     keyTable
-	requests requestTable
-	holds    holdTable
-	// payments maps a paymentKey to a payment.
-	payments keyTable
-	changes  changeLog
-	feed     feed
-	clock    commitClock
-	scripts  scriptStore
+	keys  keyTable
+	holds holdTable
+	// requests and payments point into idTables, which OpSealIDs replaces. payments and longPayments map a paymentKey to a payment.
+	requests     *requestTable
+	payments     *keyTable
+	idTables     *idTables
+	longPayments keyTable
+	sealed       sealedTable
+	changes      changeLog
+	feed         feed
+	clock        commitClock
+	scripts      scriptStore
 	// version is the feature version of the entry that is being applied.
 	version raft.FeatureVersion
 	// lastGeneration is at least every serial Generation in the records. GetHash omits it, but no result depends on it
@@ -57,6 +60,7 @@ type State struct {
 
 	// These are reused by each ApplyCommand.
 	command         Command
+	retention       time.Duration
 	previousValue   []byte
 	encoding        []byte
 	attributeBuffer [attributeSizeLimit]byte
@@ -68,11 +72,11 @@ type State struct {
 	imports                     importBuffers
 }
 
-const tableCount = 3
+const tableCount = 4
 
 // listTables returns the tables that store a keyRecord.
 func (s *State) listTables() [tableCount]*keyTable {
-	return [...]*keyTable{&s.keys, &s.holds.keyTable, &s.payments}
+	return [...]*keyTable{&s.keys, &s.holds.keyTable, s.payments, &s.longPayments}
 }
 
 // NewState returns an empty State with a random hash seed.
@@ -87,14 +91,19 @@ func NewState() *State {
 func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
 
 func newState(seed hashSeed) *State {
-	s := &State{requests: requestTable{seed: seed}, maxIndexGrowth: math.MaxInt64}
-	for _, table := range s.listTables() {
-		table.seed = seed
-		table.retainExpiredKeys(math.MaxInt64)
-		table.schedule.setHorizon(math.MaxInt64)
+	s := &State{maxIndexGrowth: math.MaxInt64}
+	for _, table := range [...]*keyTable{&s.keys, &s.holds.keyTable, &s.longPayments} {
+		table.initializeTable(seed)
 	}
+	s.createIDTables()
 	s.keys.deadlines, s.holds.deadlines, s.holds.isUnscheduled = newDeadlineBounds(), newDeadlineBounds(), true
 	return s
+}
+
+func (t *keyTable) initializeTable(seed hashSeed) {
+	t.seed = seed
+	t.retainExpiredKeys(math.MaxInt64)
+	t.schedule.setHorizon(math.MaxInt64)
 }
 
 // AdvanceTime sets the log time, which expires keys and request IDs. It ignores an earlier time.
@@ -103,7 +112,9 @@ func (s *State) AdvanceTime(now raft.LogTime) {
 		s.feed.context.logTime = now
 		s.keys.advanceTime(now)
 		s.payments.advanceTime(now)
+		s.longPayments.advanceTime(now)
 		s.requests.advanceTime(now)
+		s.sealed.advanceTime(now)
 	}
 }
 
@@ -169,14 +180,16 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 // CountKeys returns the number of keys that have not expired.
 func (s *State) CountKeys() int { return s.keys.live.count }
 
-// CountRequestIDs returns the number of request IDs that have not expired. It includes open holds, and a voided debit twice.
+// CountRequestIDs returns the number of request IDs that have not expired. It includes open holds, a voided debit twice,
+// and SealedStatistics.IDCount.
 func (s *State) CountRequestIDs() int {
-	return s.requests.live.count + s.payments.live.count + s.holds.holdCount
+	return s.requests.live.count + s.payments.live.count + s.longPayments.live.count + s.holds.holdCount + s.sealed.recordCount
 }
 
 // GetMemoryUsage returns the bytes in records and indexes, in constant time. It differs between replicas.
 func (s *State) GetMemoryUsage() int64 {
-	return s.keys.getMemoryUsage() + s.holds.getMemoryUsage() + s.payments.getMemoryUsage() + s.requests.getMemoryUsage()
+	return s.keys.getMemoryUsage() + s.holds.getMemoryUsage() + s.payments.getMemoryUsage() + s.longPayments.getMemoryUsage() +
+		s.requests.getMemoryUsage() + s.sealed.memoryUsage
 }
 
 // GetDataSize is GetMemoryUsage without the checksums. Limits on a shard's size apply to it, so that data
@@ -196,12 +209,18 @@ func (s *State) GetNextExpiry() (raft.LogTime, bool) {
 	return s.keys.schedule.getNextExpiry()
 }
 
-// GetNextRequestExpiry returns a lower bound of the expiry times of the request IDs, or false if none has one.
+// GetNextRequestExpiry returns a lower bound of the expiry times of the sealed sets and the other request IDs, or false if none has one.
 func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
-	if next, found := s.payments.schedule.getNextExpiry(); found {
-		return min(next, s.requests.getNextExpiry()), true
+	next, hasExpiry := s.requests.getNextExpiry(), s.requests.live.count > 0
+	for _, table := range s.listPaymentTables() {
+		if expiry, found := table.schedule.getNextExpiry(); found {
+			next, hasExpiry = min(next, expiry), true
+		}
 	}
-	return s.requests.getNextExpiry(), s.requests.live.count > 0
+	if s.HasSealedIDs() {
+		return min(next, s.sealed.nextExpiry.value), true
+	}
+	return next, hasExpiry
 }
 
 // GetHash returns a checksum of the keys, values, request IDs, holds, expiry times, feed and slots, in constant time.
@@ -211,7 +230,7 @@ func (s *State) GetHash() uint64 {
 
 // GetDataHash is GetHash without the slots, the feed and the expired keys that it has yet to report.
 func (s *State) GetDataHash() uint64 {
-	return s.keys.live.hash + s.holds.live.hash + s.payments.live.hash + s.requests.live.hash
+	return s.keys.live.hash + s.holds.live.hash + s.payments.live.hash + s.longPayments.live.hash + s.requests.live.hash + s.sealed.hash
 }
 
 // RunMaintenance frees some expired keys and request IDs and extends the expiry schedule, in some tens of
@@ -222,7 +241,8 @@ func (s *State) RunMaintenance() (hasMore bool) {
 	if s.slots != nil && (s.raiseDeadlineBounds() || s.keys.continueSlotCounts()) {
 		return true
 	}
-	return s.keys.needsSweep() || s.keys.needsRefill() || s.payments.needsSweep() || s.payments.needsRefill() || s.requests.needsSweep()
+	return s.keys.needsSweep() || s.keys.needsRefill() || s.payments.needsSweep() || s.payments.needsRefill() ||
+		s.longPayments.needsSweep() || s.longPayments.needsRefill() || s.requests.needsSweep()
 }
 
 // BeginSweep makes RunMaintenance free the expired keys even if they are few. It is for a state at a memory limit.
@@ -236,22 +256,29 @@ func (s *State) sweepExpired(budget int) {
 	s.keys.sweepExpired(budget)
 	s.keys.refillSchedule(budget * bytesPerBudgetUnit)
 	s.requests.sweepExpired(budget)
-	if s.payments.cells.cellCount > 0 {
-		// A command on one key can add two payments.
-		s.payments.sweepExpired(2 * budget)
-		s.payments.refillSchedule(2 * budget * bytesPerBudgetUnit)
+	for _, table := range s.listPaymentTables() {
+		if table.cells.cellCount > 0 {
+			// A command on one key can add two payments.
+			table.sweepExpired(2 * budget)
+			table.refillSchedule(2 * budget * bytesPerBudgetUnit)
+		}
 	}
 }
 
 // Close frees the memory of s and leaves it empty. An open Snapshot may afterwards only be closed.
 func (s *State) Close() {
+	for s.slots != nil && len(s.slots.exports) > 0 {
+		s.EndSlotExport(s.slots.exports[0])
+	}
 	sharing := s.keys.sharing
 	sharing.releaseMemory()
-	for _, table := range s.listTables() {
+	for _, table := range [...]*keyTable{&s.keys, &s.holds.keyTable, &s.longPayments} {
 		table.freeMemory()
 	}
-	s.requests.freeMemory()
+	s.idTables.Release()
+	s.sealed.closeTable()
 	s.feed.ring.freeMemory()
+	sealed := s.sealed
 	*s = *newState(s.keys.seed)
-	s.keys.sharing = sharing
+	s.keys.sharing, s.sealed = sharing, sealed
 }

@@ -23,6 +23,12 @@ func (v *SnapshotVerifier) VerifyChunk(chunk []byte) error {
 		case record.Kind == recordFeedHeader:
 			v.hash += record.feedHeader.computeHash() + record.feedHeader.start.hash
 			v.feedParser.recordCount = record.feedHeader.start.recordCount
+		case record.Kind == recordSealedSets:
+			descriptors, err := decodeDescriptors(record.Value)
+			for _, descriptor := range descriptors {
+				v.hash += descriptor.computeHash()
+			}
+			return err
 		case record.Kind == recordSlots:
 			v.hash += xxhash.Sum64(record.Value)
 		case record.Kind == recordFeedData:

@@ -49,6 +49,8 @@ const (
 	FeatureVersionMoves = FeatureVersionTransactions
 	// FeatureVersionPinnedIDs means that every member remembers the request IDs that changed a hold for as long as that hold.
 	FeatureVersionPinnedIDs = FeatureVersionCuts
+	// FeatureVersionSealedIDs means that every member keeps old request IDs in files.
+	FeatureVersionSealedIDs = FeatureVersionCuts
 	// FeatureVersionImports means that every member applies the numbered writes of an import.
 	FeatureVersionImports = FeatureVersionCuts
 	// FeatureVersionMoveTail means that every member keeps the last effects of a slot move, and that its leaders take runs of steps.

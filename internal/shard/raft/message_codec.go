@@ -50,6 +50,9 @@ var (
 		wire.NewUintField(20, math.MaxInt64/4, func(m *Message) *int64 { return &m.Snapshot.MemorySize }),
 		wire.NewUintField(21, MaxMemberCount, func(m *Message) *int { return &m.Snapshot.CopyCount }),
 	})
+	taggedSnapshotResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
+		wire.NewStringField(30, func(m *Message) *string { return &m.SnapshotResponse.KnownFiles }),
+	})
 )
 
 func (t MessageType) getTaggedFields() wire.TaggedFields[Message] {
@@ -60,6 +63,8 @@ func (t MessageType) getTaggedFields() wire.TaggedFields[Message] {
 		return taggedAppendResponseFields
 	case MessageSnapshot:
 		return taggedSnapshotFields
+	case MessageSnapshotResponse:
+		return taggedSnapshotResponseFields
 	case MessageVoteResponse:
 		return taggedVoteResponseFields
 	}

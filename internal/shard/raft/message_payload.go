@@ -131,6 +131,8 @@ type SnapshotChunk struct {
 type SnapshotResponse struct {
 	TransferNumber, Sequence uint64
 	IsRejected               bool
+	// KnownFiles accompanies the acknowledgement of chunk 0. It lists the files of request IDs that need not be sent.
+	KnownFiles string
 }
 
 // CommitReport is the payload of MessageQuery and MessageQueryResponse.

@@ -19,6 +19,7 @@ func (r *Replica) applyCommitted() {
 	// A read or a sweep may have found a corrupt record.
 	r.checkMemoryFailure(r.state.CheckIntegrity())
 	r.checkDroppedState()
+	r.checkIDFiles()
 	for size := 0; (size < applyStepSize || r.isApplyUrgent()) && !r.hasFailed; {
 		committed := r.core.GetCommitted()
 		if committed == nil {
@@ -26,7 +27,7 @@ func (r *Replica) applyCommitted() {
 		}
 		// Callbacks may append to the log, which can move its entries.
 		entry := *committed
-		if r.checkMemoryFailure(entry.VerifyChecksum()) {
+		if r.checkMemoryFailure(entry.VerifyChecksum()) || !r.prepareEntry(&entry) {
 			return
 		}
 		r.refreshHash()
@@ -42,6 +43,7 @@ func (r *Replica) applyCommitted() {
 		if r.checkDataFailure(applyEntry(r.state, &entry, r.core.GetFeatureVersionAt(entry.Index), &r.result, onResult)) {
 			return
 		}
+		r.finishEntry()
 		if !r.checkMemoryFailure(r.state.CheckIntegrity()) {
 			size += kv.ComputeCopyCost(r.state.GetCopiedSize() - copiedSize)
 			r.core.MarkApplied()
@@ -108,7 +110,7 @@ func applyEntry(state *kv.State, entry *raft.Entry, version raft.FeatureVersion,
 	if err := state.ApplyBatch(entry.Data, result, onResult); err != nil {
 		return classifyDecodeError(fmt.Errorf("apply log entry %d: %w", entry.Index, err), entry.Index)
 	}
-	return nil
+	return state.GetLookupError()
 }
 
 // IsStateReadable reports whether GetState may still answer the reads that CompleteRead allowed earlier in this term.

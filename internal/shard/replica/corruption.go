@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -40,6 +41,9 @@ func (r *Replica) checkDataFailure(err error) bool {
 	}
 	var invalid invalidDataError
 	if !errors.As(err, &invalid) {
+		if kv.IsMemoryError(err) {
+			return r.checkMemoryFailure(err)
+		}
 		return r.checkFailure(err)
 	}
 	r.releaseLease()
@@ -54,6 +58,10 @@ func (r *Replica) checkDataFailure(err error) bool {
 func (r *Replica) checkMemoryFailure(err error) bool {
 	if err == nil || r.hasFailed {
 		return r.hasFailed
+	}
+	// A lookup that has failed for its file also leaves a wrong state.
+	if errors.Is(err, r.state.GetLookupError()) && !kv.IsMemoryError(err) {
+		return r.checkFailure(err)
 	}
 	r.releaseLease()
 	return r.checkFailure(fmt.Errorf("%w in memory: %w; the next start reloads the data directory; test this machine's memory", ErrCorrupt, err))

@@ -96,9 +96,7 @@ func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced [
 	// These writes must not be acknowledged on the strength of a commit by one node.
 	r.abandonWrites()
 	r.core.CommitObsoleteLog()
-	for r.core.GetCommitted() != nil && !r.hasFailed {
-		r.applyCommitted()
-	}
+	r.applyWholeLog()
 	metadata.Time = r.core.DescribeApplied().Time
 	r.core.RecordDroppedMembers(&metadata, dropped)
 	r.endSnapshot()

@@ -80,5 +80,6 @@ func (r *Replica) FinishImport(source *Import) error {
 	r.endSnapshot()
 	r.abandonWrites()
 	r.state, source.state = source.state, r.state
+	r.pinSnapshot(source.metadata.Index, r.state.RetainSealedSets())
 	return nil
 }

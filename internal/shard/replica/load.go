@@ -49,6 +49,7 @@ func (r *Replica) loadState() {
 	state := r.newState()
 	var contents storage.Contents
 	var hashes hashHistory
+	var sealedSets []*kv.SealedSet
 	r.options.Executor.Run(func() (err error) {
 		restoreChunks := func(chunks [][]byte) error {
 			return classifyDecodeError(state.RestoreChunks(chunks, r.options.Runner), firstLogIndex)
@@ -62,6 +63,7 @@ func (r *Replica) loadState() {
 		} else if err := state.CheckRestored(); err != nil {
 			return classifyDecodeError(err, firstLogIndex)
 		}
+		sealedSets = state.RetainSealedSets()
 		var result kv.Result
 		version := contents.Snapshot.Registry.FeatureVersion
 		err = r.options.Store.VisitCommitted(&contents, func(entry *raft.Entry) error {
@@ -87,6 +89,8 @@ func (r *Replica) loadState() {
 				state.Close()
 				return
 			}
+			r.pinSnapshot(contents.Snapshot.Index, sealedSets)
+			state.ResetBlockingReadCount()
 			r.finishLoad(state, &contents, &hashes)
 		}
 		if store := r.options.Store; err == nil && store.NamesGrant() && !defect.ReplayUnsynced {

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/idfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/leadership"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -111,6 +112,8 @@ type Options struct {
 	//
 	// GetRetention returns for how long the ID of an expired hold is remembered.
 	GetRetention func() time.Duration
+	// GetSealCost returns the argument of kv.State.IsSealDue. Without it, this node never proposes a seal.
+	GetSealCost func() int64
 	// GetWallTime reads the real-time clock, for commit timestamps.
 	GetWallTime func() kv.WallTime
 	// IsClockRunning reports whether Clock advances during the call.
@@ -161,6 +164,7 @@ type Replica struct {
 	timestamps    timestampProposer
 	sequencing    sequencing
 	slots         slotProposer
+	ids           idKeeper
 
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write
@@ -202,6 +206,7 @@ func New(options Options) *Replica {
 	}
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
+	r.ids.directory = idfile.NewDirectory(options.Store.GetIDBackend())
 	r.state, r.onWritten = r.newState(), r.completeWrite
 	config := r.newCoreConfig()
 	config.Lock, config.EarlierLocks, config.Grant, config.OnEvent = options.Store.GetLockID(), options.Store.ListEarlierLocks(), r.newGrant(), r.reportEvent
@@ -224,7 +229,11 @@ func (r *Replica) newCoreConfig() raft.Config {
 	}
 }
 
-func (r *Replica) newState() *kv.State { return r.shareState(kv.NewSeededState(r.random.Uint64())) }
+func (r *Replica) newState() *kv.State {
+	state := kv.NewSeededState(r.random.Uint64())
+	state.SetIDDirectory(r.ids.directory)
+	return r.shareState(state)
+}
 
 // Close frees the state machine. The replica must not be used afterwards.
 func (r *Replica) Close() {
@@ -291,6 +300,7 @@ func (r *Replica) Process() time.Duration {
 	}
 	r.proposeFeedStart(now)
 	r.proposeTimestamp(now)
+	r.proposeSeal()
 	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.advanceMoves(now.Raw), r.proposeBatch(now), r.proposeTick(now))
 	deadline = min(deadline, r.writes.pacer.AdvanceTime(now.Raw))
 	r.updateMemoryShortage()
@@ -333,12 +343,13 @@ func (r *Replica) completeRequests() bool {
 	r.applyCommitted()
 	r.expireWrites()
 	r.completeReads()
-	return r.updateRoute() || waiterCount > 0
+	hasCompletedIDRead := r.completeIDReads()
+	return r.updateRoute() || waiterCount > 0 || hasCompletedIDRead
 }
 
 // hasUnfinishedWork reports whether AdvanceTimers has changed something that completeRequests acts on.
 func (r *Replica) hasUnfinishedWork() bool {
-	return r.core.GetCommitted() != nil || r.isReadDecided() || r.route != r.computeRoute() ||
+	return r.hasApplicableEntry() || r.isReadDecided() || r.route != r.computeRoute() ||
 		r.writes.openCount > 0 && !r.core.IsLeader()
 }
 
@@ -365,7 +376,7 @@ func (r *Replica) completeWrite(err error) {
 // checkFailure stops the replica if err is not nil, and reports whether it is stopped. After a
 // failed write the contents of the disk are unknown, so nothing more may be acknowledged.
 func (r *Replica) checkFailure(err error) bool {
-	if err != nil && !r.hasFailed {
+	if err != nil && !r.checkIDFiles() {
 		r.hasFailed = true
 		r.options.OnFatal(err)
 	}
@@ -377,7 +388,7 @@ func (r *Replica) advanceBackground() clock.Instant {
 	if !r.isLoaded {
 		return r.advanceLoad()
 	}
-	deadline := min(r.advanceSenders(), r.advanceReceiver(), r.advanceFileCheck(), r.options.Store.GetGrantDeadline())
+	deadline := min(r.advanceSenders(), r.advanceReceiver(), r.advanceFileCheck(), r.advanceIDFiles(), r.options.Store.GetGrantDeadline())
 	if r.now < r.stepTime {
 		return min(deadline, r.stepTime)
 	}

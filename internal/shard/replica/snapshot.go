@@ -66,6 +66,8 @@ type snapshotTask struct {
 	job
 	metadata raft.SnapshotMetadata
 	source   *kv.Snapshot
+	// sealedSets are those that source names.
+	sealedSets []*kv.SealedSet
 	// chunks are encoded and not written. Only the last one is incomplete.
 	chunks   [][]byte
 	verifier kv.SnapshotVerifier
@@ -100,7 +102,7 @@ func (f *snapshotFile) writeChunk(store *storage.Store, metadata raft.SnapshotMe
 			return err
 		}
 	}
-	if len(chunk) > 0 {
+	if len(chunk) > 0 && !kv.IsFileChunk(chunk) {
 		err = f.writer.WriteChunk(chunk)
 	}
 	if err != nil || !isLast {
@@ -152,14 +154,15 @@ func (r *Replica) isSnapshotDue() bool {
 	if r.now.Sub(state.adoptionTime) < minSnapshotInterval {
 		threshold = max(threshold, frequentSnapshotFactor*r.options.SnapshotLogSize)
 	}
-	return state.isRequested || r.getLogSize() >= threshold || r.isReplayLong()
+	return state.isRequested || r.getLogSize() >= threshold || r.isReplayLong() || r.keepsDroppedIDs()
 }
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
 	r.snapshots.earlierApplyCost += r.state.GetApplyCost()
 	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), chunks: make([][]byte, 1), onDurable: onDurable, dueTime: clock.Never}
-	task.cleanUp = task.file.abortFile
+	task.cleanUp, task.sealedSets = task.file.abortFile, r.state.RetainSealedSets()
+	r.pinSnapshot(metadata.Index, task.sealedSets)
 	r.snapshots.current = task
 }
 
@@ -228,7 +231,7 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 		r.startPacing(state.current)
 	}
 	task := state.current
-	if task == nil || task.isBusy {
+	if task == nil || task.isBusy || task.isWaitingForIDFile() {
 		return clock.Never
 	}
 	chunkTime, deficit := r.scheduleChunk(task)

@@ -29,6 +29,8 @@ type receiveTask struct {
 	// memorySize is the expected peak of state, of which allocatedSize is reached. No chunk is stored until isAdmitted.
 	memorySize, allocatedSize int64
 	isAdmitted                bool
+	// knownFiles is set once chunk 0 is stored.
+	knownFiles kv.KnownFiles
 	// dropTime is the earliest time at which the state may be dropped for this transfer.
 	dropTime clock.Instant
 	// metadata and responder are those of the last queued chunk.
@@ -104,9 +106,13 @@ type snapshotResponder struct {
 }
 
 func (s snapshotResponder) sendResponse(sequence uint64, isRejected bool) {
+	var knownFiles kv.KnownFiles
+	if task := s.replica.receiver.current; task != nil && sequence == 0 && !isRejected {
+		knownFiles = task.knownFiles
+	}
 	s.replica.options.Network.Send(&raft.Message{
 		Type: raft.MessageSnapshotResponse, From: s.replica.options.ID, To: s.leader, Term: s.term,
-		SnapshotResponse: &raft.SnapshotResponse{TransferNumber: s.transferNumber, Sequence: sequence, IsRejected: isRejected},
+		SnapshotResponse: &raft.SnapshotResponse{TransferNumber: s.transferNumber, Sequence: sequence, IsRejected: isRejected, KnownFiles: string(knownFiles)},
 	})
 }
 
@@ -184,10 +190,14 @@ func (r *Replica) storeChunks(task *receiveTask) {
 	}
 	task.isComplete = includesLastChunk(chunks)
 	var restoreErr error
+	var knownFiles kv.KnownFiles
+	isFirstAlone := task.nextSequence == 0 && len(chunks) == 1
 	r.runStep(&task.job, func() (err error) {
 		r.options.Runner.RunTasks(2, func(number int) {
 			if number == 0 {
-				restoreErr = task.restoreChunks(chunks, r.options.Runner)
+				if restoreErr = task.restoreChunks(chunks, r.options.Runner); restoreErr == nil && isFirstAlone {
+					knownFiles = task.state.OpenKnownFiles(r.options.Runner)
+				}
 				return
 			}
 			for index := 0; index < len(chunks) && err == nil; index++ {
@@ -211,7 +221,7 @@ func (r *Replica) storeChunks(task *receiveTask) {
 			r.installSnapshot(task, metadata)
 		default:
 			task.markStored(chunks)
-			task.allocatedSize = task.state.GetMemoryUsage()
+			task.allocatedSize, task.knownFiles = task.state.GetMemoryUsage(), knownFiles
 			task.jobChunkCount = r.computeJobChunkCount(&task.job, len(chunks))
 			responder.sendResponse(task.nextSequence-1, false)
 		}
@@ -223,6 +233,7 @@ func (r *Replica) installSnapshot(task *receiveTask, metadata raft.SnapshotMetad
 		r.abandonWrites()
 		// The task's clean-up frees the old state, away from the event loop.
 		r.state, task.state = task.state, r.state
+		r.pinSnapshot(metadata.Index, r.state.RetainSealedSets())
 		r.snapshots.newestIndex, r.snapshots.earlierApplyCost = metadata.Index, 0
 		r.isStateDropped, r.memoryGuard.hasReportedShortage = false, false
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -35,7 +36,7 @@ func (r *Replica) computeJobChunkCount(task *job, chunkCount int) int {
 // Acknowledgements are cumulative, and a loss is repaired by sending again from the oldest chunk.
 type snapshotSender struct {
 	job
-	reader *storage.SnapshotReader
+	reader *SnapshotReader
 	// message holds the fields that all chunks share. Its Sequence is that of chunks[0].
 	message raft.Message
 	// chunks are read and not acknowledged. The first sentCount of them are in flight.
@@ -45,6 +46,9 @@ type snapshotSender struct {
 	jobChunkCount int
 	// isPipelined is false, and only one chunk is in flight, until the follower has accepted the transfer.
 	isPipelined bool
+	// hasFiles is true from reading chunk 0 until reading chunk 1, which needs knownFiles, if the snapshot names files.
+	hasFiles   bool
+	knownFiles kv.KnownFiles
 	// round follows the last chunk that was sent. Until the follower acknowledges it, the link is only slow.
 	round raft.Round
 	// resendTime is the earliest time of a resend or, if isRejected, of a new transfer.
@@ -102,7 +106,7 @@ func (r *Replica) advanceSenders() clock.Instant {
 	if task := r.snapshots.current; task != nil {
 		task.hasAdvanced = false
 	}
-	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.now)))
+	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.findOldestPageRead(), r.now)))
 	deadline := clock.Never
 	for _, sender := range r.senders {
 		if !sender.isRejected {
@@ -135,7 +139,7 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 	}
 	jobSize := max(chunksPerJob, min(sender.jobChunkCount, r.core.GetWindowSize(peer)/defaultSnapshotChunkSize)) * r.options.SnapshotChunkSize
 	isExhausted := measureChunks(sender.chunks[sender.sentCount:]) < jobSize
-	if isExhausted && !sender.isBusy && !includesLastChunk(sender.chunks) {
+	if isExhausted && !sender.isBusy && !includesLastChunk(sender.chunks) && (sender.isPipelined || !sender.hasFiles) {
 		r.readChunks(sender, jobSize)
 	}
 }
@@ -206,13 +210,16 @@ func (r *Replica) startSender(peer raft.NodeID) {
 func (r *Replica) readChunks(sender *snapshotSender, jobSize int) {
 	index := sender.message.Snapshot.Metadata.Index
 	var chunks []snapshotChunk
+	isFirst, hasFiles, knownFiles := sender.reader == nil, sender.hasFiles, sender.knownFiles
 	r.runStep(&sender.job, func() (err error) {
-		if sender.reader == nil {
-			if sender.reader, err = r.options.Store.OpenSnapshot(index); err != nil {
+		if hasFiles {
+			sender.reader.SkipFiles(knownFiles)
+		} else if isFirst {
+			if sender.reader, err = r.OpenSnapshot(index); err != nil {
 				return err
 			}
 		}
-		for !includesLastChunk(chunks) && measureChunks(chunks) < jobSize {
+		for !includesLastChunk(chunks) && measureChunks(chunks) < jobSize && (!isFirst || !sender.reader.HasFiles()) {
 			data, err := sender.reader.ReadChunk(nil)
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
@@ -231,7 +238,7 @@ func (r *Replica) readChunks(sender *snapshotSender, jobSize int) {
 			r.replaceDamagedSnapshot(index, err)
 		case !r.checkFailure(err):
 			sender.message.Snapshot.Metadata, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
-			sender.jobChunkCount = r.computeJobChunkCount(&sender.job, len(chunks))
+			sender.jobChunkCount, sender.hasFiles = r.computeJobChunkCount(&sender.job, len(chunks)), isFirst && sender.reader.HasFiles()
 		}
 	})
 }
@@ -262,7 +269,7 @@ func (r *Replica) receiveSnapshotResponse(response *raft.Message) {
 	}
 	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Metadata.Index, measureChunks(sender.chunks[:count]))
 	sender.chunks, sender.sentCount = slices.Delete(sender.chunks, 0, count), max(sender.sentCount-count, 0)
-	sender.message.Snapshot.Sequence, sender.isPipelined = ack.Sequence+1, true
+	sender.message.Snapshot.Sequence, sender.isPipelined, sender.knownFiles = ack.Sequence+1, true, kv.KnownFiles(ack.KnownFiles)
 	r.postponeResend(sender)
 }
 

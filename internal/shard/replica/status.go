@@ -67,11 +67,14 @@ type Status struct {
 	LeasePromise     time.Duration `json:"lease_promise_ns"`
 	ServingRemaining time.Duration `json:"serving_remaining_ns"`
 
-	KeyCount       int           `json:"key_count"`
-	HoldCount      int           `json:"hold_count,omitzero"`
-	RequestIDCount int           `json:"request_id_count"`
-	MemoryBytes    int64         `json:"memory_bytes"`
-	Feed           kv.FeedStatus `json:"feed,omitzero"`
+	KeyCount       int                 `json:"key_count"`
+	HoldCount      int                 `json:"hold_count,omitzero"`
+	RequestIDCount int                 `json:"request_id_count"`
+	MemoryBytes    int64               `json:"memory_bytes"`
+	Feed           kv.FeedStatus       `json:"feed,omitzero"`
+	SealedIDs      kv.SealedStatistics `json:"sealed_ids,omitzero"`
+	// IDPageReadCount is the number of pages that this process has requested from files of request IDs.
+	IDPageReadCount uint64 `json:"id_page_read_count,omitzero"`
 	// MachineMemory is zero if the node cannot read any limit.
 	MachineMemory MemoryStatus `json:"machine_memory,omitzero"`
 	// StateHash is equal on replicas with the same AppliedIndex.
@@ -97,6 +100,7 @@ func (r *Replica) GetStatus() Status {
 		FeatureVersion: r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
 		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(),
 	}
+	status.SealedIDs, status.IDPageReadCount = r.state.GetSealedStatistics(), r.ids.reader.readCount
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
 	if err := r.core.CheckConflict(); err != nil {
 		status.HasConflict, status.ConflictCause = true, err.Error()

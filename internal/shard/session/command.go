@@ -16,6 +16,8 @@ type Command struct {
 	// IsKeyless marks a read of the whole shard. Clients cannot follow a redirect without a key, so
 	// a follower answers it, and a node that cannot answer refuses it.
 	IsKeyless bool
+	// ReadsRequestID marks a read whose two arguments are those of kv.State.GetOutcome.
+	ReadsRequestID bool
 	// IsWatch marks the read that begins a transaction with watches.
 	IsWatch bool
 	// IgnoresSlotTable marks a read whose key only routes it to the shard.

@@ -16,6 +16,7 @@ import (
 type Replica interface {
 	EffectsProposer
 	SlotOwner
+	IDReader
 	GetState() *kv.State
 	GetRoute() replica.Route
 	CheckLease() bool

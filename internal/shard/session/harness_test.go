@@ -76,9 +76,11 @@ func newHarness(t *testing.T) *harness {
 	return h
 }
 
-func (h *harness) GetState() *kv.State     { return h.state }
-func (h *harness) GetRoute() replica.Route { return h.route }
-func (h *harness) CheckLease() bool        { return h.hasLease && h.route.Leader == selfID }
+func (h *harness) GetState() *kv.State              { return h.state }
+func (*harness) PrepareIDRead(*replica.IDRead) bool { return true }
+func (*harness) EndIDRead(*replica.IDRead)          {}
+func (h *harness) GetRoute() replica.Route          { return h.route }
+func (h *harness) CheckLease() bool                 { return h.hasLease && h.route.Leader == selfID }
 
 func (*harness) IsStateReadable() bool       { return true }
 func (*harness) EstimateCopySize([]byte) int { return 0 }

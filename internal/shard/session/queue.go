@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -64,6 +65,8 @@ type Request struct {
 	retainedSize int
 	// program is set if the request is a Program. data is then never proposed.
 	program *programRun
+	// idRead is set if the request, or a step of it, has Command.ReadsRequestID.
+	idRead *replica.IDRead
 }
 
 const (

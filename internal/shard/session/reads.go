@@ -94,7 +94,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 			output = end.appendReply(output)
 		case end.isWrite() || end.sequence > limits.lastSequence || s.followsRefusal(end),
 			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
-			s.HasDeferredReads() && s.findPrecedingWait(end) != nil,
+			s.HasDeferredReads() && s.findPrecedingWait(end) != nil, s.isWaitingForIDs(end),
 			!s.group.servesSlot(state, end) && defect.Move != defect.ReadIgnoresOwnership,
 			limits.excludesLeaderReads && !end.acceptsFollower,
 			limits.excludesPending && end.isAffectedByPending(s.group.Replica),

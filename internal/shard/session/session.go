@@ -113,6 +113,8 @@ type Session struct {
 	// hasBegunProgram is true once beginProgram has accepted one.
 	hasBegunProgram bool
 
+	// idRequests holds the requests with an idRead, in the order of their arrival.
+	idRequests      []*Request
 	readWaits       []readWait
 	confirmed       confirmedReads
 	deferred        deferredReads
@@ -174,6 +176,7 @@ func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int,
 	r.copyArguments(arguments)
 	r.acceptsFollower = r.acceptsFollower || command.IsKeyless
 	s.queue.pushRequest(r)
+	s.beginIDRead(r, appendIDName(nil, command, r.Arguments))
 	s.lastReadSequence = r.sequence
 	s.hasPipelinedWrites = s.hasPipelinedWrites || s.nextWrite != nil || s.proposedCount > 0
 }
@@ -263,6 +266,8 @@ func (s *Session) runHead() bool {
 		return false
 	case s.followsRefusal(r):
 		return s.repeatRefusal()
+	case s.isWaitingForIDs(r):
+		return s.holdForIDs()
 	case r.isWrite():
 		return s.runHeadWrite()
 	}
@@ -283,11 +288,13 @@ func (s *Session) popRequest() {
 	if s.nextWrite == s.queue.head {
 		s.skipNextWrite()
 	}
+	s.endIDRead(s.queue.head)
 	s.queue.popRequest()
 }
 
 // Close abandons the queue, and no more replies are produced. Proposed writes may still commit.
 func (s *Session) Close() {
+	s.endIDReads()
 	s.isClosed, s.queue, s.nextWrite, s.deferred = true, requestQueue{}, nil, deferredReads{}
 	s.setLateRefresh(false)
 }

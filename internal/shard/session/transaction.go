@@ -91,6 +91,7 @@ func (s *Session) QueueTransaction(t *Transaction, version resp.Version, keySlot
 	}
 	r := s.queue.tail
 	r.transaction, r.copiesValue, r.returnsPrevious, t.logged = t, true, true, kv.Transaction{}
+	s.beginIDRead(r, t.listIDNames())
 	if t.hasPayment {
 		s.markPayment(r)
 	}
@@ -115,6 +116,7 @@ func (s *Session) queueReadOnlyTransaction(t *Transaction, keySlot int) {
 	}
 	t.command.IsKeyless = !hasKeys
 	s.QueueRead(&t.command, t.version, keySlot, arguments)
+	s.beginIDRead(s.queue.tail, t.listIDNames())
 	s.queue.tail.retainedSize = t.measureSize()
 	s.queue.size += s.queue.tail.retainedSize
 }

@@ -94,6 +94,9 @@ func (s *Session) proposeNextWrite() error {
 	if r.sequence <= s.cancellation.lastSequence {
 		return errCancelled
 	}
+	if s.isBehindIDRead(r) {
+		return errNoReplySpace
+	}
 	if !g.mayWriteSlot(r) {
 		return errSlotUnavailable
 	}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/idfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -240,7 +241,9 @@ func (s *Store) disposeUnlistedFiles(snapshotIndex raft.Index) error {
 		var err error
 		switch {
 		case m.listsSegment(name) || s.log.retainsFile(name) || name == formatSnapshotName(snapshotIndex):
-		case isDataName(name) && m.setsAsideUnlisted:
+		case idfile.IsFileName(name) && (snapshotIndex > 0 || !m.setsAsideUnlisted):
+			s.idFiles.hasUnused.Store(true)
+		case (isDataName(name) || idfile.IsFileName(name)) && m.setsAsideUnlisted:
 			newName := damagedPrefix + m.directoryID.String()[:8] + "-" + name
 			s.options.Logger.Warn("setting a file aside", "file", name, "new_name", newName)
 			err = s.renameDurably(name, newName)

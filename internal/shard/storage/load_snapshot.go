@@ -85,7 +85,7 @@ func (s *Store) restoreSnapshot(snapshot raft.SnapshotMetadata, restoreChunks fu
 			return splitDamage(readErr)
 		}
 		if restoreErr != nil {
-			return nil, restoreErr
+			return splitDamage(restoreErr)
 		}
 		current, next = next, current
 	}

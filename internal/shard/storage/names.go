@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/idfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -79,7 +80,7 @@ func IsVolumeEntry(name string, isEmptyFile func() bool) bool {
 
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
-	return isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
+	return isTemporaryName(name) || idfile.IsFileName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
 		strings.HasPrefix(name, truncatedPrefix) || name == restoreMarkerName ||
 		strings.HasPrefix(name, LeaderEpochsName) || strings.HasPrefix(name, ReplicaCountName) || strings.HasPrefix(name, UnrecordedName)
 }

@@ -34,6 +34,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.options.applyDefaults(); err != nil {
 		return nil, s.wrapError(err)
 	}
+	s.idFiles.store = s
 	s.grants.applyOptions(&s.options)
 	directory, err := options.FS.LockDirectory(options.Directory)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/idfile"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/parallel"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -38,7 +39,9 @@ var (
 var errUnreleasedFormat = fmt.Errorf("%w: it was written by an unreleased build, whose format 4 differs from that of release 0.3.0", ErrForeignDirectory)
 
 // isDamage reports whether err describes the stored data rather than a failed operation.
-func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+func isDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, idfile.ErrDamaged)
+}
 
 func formatDamage(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
@@ -136,6 +139,7 @@ type Store struct {
 	namedGrantAtOpen bool
 	storedSize       int64
 	snapshots        snapshotCatalog
+	idFiles          idFiles
 
 	// bootRecord is that of the current DirectoryID.
 	bootRecord bootRecord

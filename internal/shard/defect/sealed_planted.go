@@ -1,0 +1,6 @@
+//go:build defects
+
+package defect
+
+// Sealed is the planted SealedDefect, or empty.
+var Sealed SealedDefect
