@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reshard"
 )
@@ -85,8 +84,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 					err = restored.configureServingCluster(ctx, options.Client)
 				}
 			} else if errors.Is(err, backup.ErrHasData) {
-				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)), adviseReassignment(ctx, options.Client),
-					adviseAddressRecording(options.Client, shards))
+				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)), adviseReassignment(ctx, options.Client))
 			}
 			return err
 		},
@@ -98,18 +96,4 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 	archived.registerTimeFlags(command, "input")
 	command.MarkFlagsOneRequired("input", "archive")
 	return command
-}
-
-// adviseAddressRecording returns the advice for the repetition of an interrupted restore on new hosts, or nil if the document has the addresses of shards.
-func adviseAddressRecording(client *adminclient.Client, shards []int) error {
-	document := client.GetDocument()
-	if document == nil {
-		return nil
-	}
-	for _, shard := range shards {
-		if recorded := document.FindLayout(shard); recorded != nil && recorded.CheckAddresses(client.GetCluster().GetLayout(shard)) != nil {
-			return fmt.Errorf("the other machines lack the new addresses of shard %d, as after an interrupted restore: once every shard has its data, run leasekv recover --force", shard)
-		}
-	}
-	return nil
 }

@@ -5,14 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -155,7 +152,6 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 	response.ConfigurationStatus, response.Incarnation = h.getStatus(held), members.origin.Load()
 	if query.HasDetails {
 		response.Layout, response.Settings = members.committed.Load(), h.startSettings.WithLiveSettings(held.sharedSettings)
-		response.HasLostGroup = held.encoded == nil && response.Incarnation != nil && h.hasGroupEvidence(*response.Incarnation)
 	}
 	if query.Known == nil || !query.Known.IsBefore(held.revision) {
 		return response, nil
@@ -169,26 +165,6 @@ func (h *documentHolder) GetConfiguration(ctx context.Context, query adminserver
 		response.Document = configuration.EncodeDocument(document)
 	}
 	return response, nil
-}
-
-// hasGroupEvidence reports whether the machine's data directory or its identity directory records a group of incarnation.
-func (h *documentHolder) hasGroupEvidence(incarnation raft.HistoryID) bool {
-	historyFile := h.node.options.HistoryFile
-	return historyFile != "" && configuration.GetGroupRecord(filepath.Dir(historyFile)).HasIncarnation(incarnation) || h.hasRunFirstGroup(incarnation)
-}
-
-// hasRunFirstGroup reads the machine's identity directory. The shards' layouts record every later group.
-func (h *documentHolder) hasRunFirstGroup(incarnation raft.HistoryID) bool {
-	options := &h.node.options
-	if options.IdentityFile == "" {
-		return false
-	}
-	first := configuration.Document{ClusterID: options.Cluster.ID, Incarnation: incarnation, Revision: configuration.Revision{Epoch: configuration.FirstEpoch}}
-	path, err := identityfile.GetPath(options.IdentityFile.GetDirectory(), first.ClusterID, first.FormatGroupIdentityName(h.node.self.Machine))
-	if err == nil {
-		_, err = os.Stat(string(path))
-	}
-	return err == nil
 }
 
 // applyDocument replaces the gossip as the source of the other shards' layouts.

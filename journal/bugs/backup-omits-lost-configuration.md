@@ -4,11 +4,9 @@
 
 **Cause.** A majority without a document was taken for a cluster that never had a configuration group.
 
-**Fix.** The command asks the nodes for evidence of a group: the identity file of the first one, `history/group` in the data directory, or a `GroupEpoch` in a shard's layout. With evidence, it completes the backup and exits with 1. The archiver stores its base and logs an error.
+**First fix.** The command asked the nodes for evidence of a group: the identity file of the first one, `history/group` in the data directory, or a `GroupEpoch` in a shard's layout.
+None remained if every machine lost `history/` and its identity directory too. The files then equalled those of a cluster that was never adopted, whose backup had to succeed.
 
-Each supervisor writes `history/group` once for an incarnation, after it has stored a document or when it starts with one. That covers machines without an identity directory.
+**Fix.** [Every supervised cluster needs a group](../removed-modes.md), so a missing document is the evidence. The command completes the backup and exits with 1. The archiver stores its base and logs an error.
 
-**Open.** Nodes of 0.4.0 report only the layout. No evidence remains if every machine loses `history/` and its identity directory too, and the group has never changed a layout: `TestKnownIssueBackupSucceedsWithoutEvidenceOfALostConfiguration`.
-The remaining files then equal those of a cluster that was never adopted, whose backup must succeed. A record in the shards' logs would need a change of every layout at `init`, and was not tried. The manifest does not record the loss.
-
-**Tests.** `TestBackupReportsALostConfiguration`, `TestBackupReportsALostConfigurationWithoutIdentityFiles`.
+**Test.** `TestBackupReportsALostConfiguration`.

@@ -2,10 +2,8 @@
 
 **Found by** a model checker of the fix for restores on new hosts. `restore --shard` was killed after it had loaded the data. `status` showed the shard as `ok`, the repeated command said only that it never overwrites data, and the gateways and the archiver did not reach the shard.
 
-**Cause.** The command records the new addresses in the document last, and the reconciler cannot fetch them from the former hosts.
+**Cause.** The command recorded the new addresses in the document last, and the reconciler cannot fetch them from the former hosts.
 
-**Fix.** If the document lacks the addresses of a selected shard, the refusal names `leasekv recover --force`, which records them.
+**Fix.** It records them after the fence and before the load, as a plan records a node before any step names it. The first fix only made the repeated command name `leasekv recover --force`.
 
-**Test.** `TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem`.
-
-**Not fixed.** Until that command runs, `status` with the edited cluster file shows the shard as `ok`. `TestKnownIssueStatusSucceedsWhileNoGatewayReachesAShardRestoredOnNewHosts` shows it.
+**Test.** `TestRunningMachinesReachAShardWhoseRestoreOnNewHostsWasInterrupted`.

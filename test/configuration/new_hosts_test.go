@@ -12,7 +12,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 const newHost = "127.0.0.2"
@@ -60,8 +59,8 @@ func TestRunningMachinesReachAShardThatIsRestoredOnNewHosts(t *testing.T) {
 	require.NotContains(t, c.requireFailure("restore", "--shard=1", "--input", c.getPath("backup")), "recover --force")
 }
 
-// startClusterWithInterruptedRestore returns a cluster whose shard 1 has its data on newHost, which the document lacks.
-func startClusterWithInterruptedRestore(t *testing.T) *cluster {
+// The restore ends as soon as the seed has the data.
+func TestRunningMachinesReachAShardWhoseRestoreOnNewHostsWasInterrupted(t *testing.T) {
 	c := startClusterWithReplacedShard(t)
 	ctx, interruptRestore := context.WithCancel(testcluster.NewContext(t))
 	defer interruptRestore()
@@ -71,26 +70,6 @@ func startClusterWithInterruptedRestore(t *testing.T) *cluster {
 	options := backup.Options{Client: c.openStore().GetClient(), Logger: slog.New(slog.DiscardHandler), Concurrency: 1, OnShardCopied: interruptRestore}
 	require.ErrorIs(t, source.RestoreShards(ctx, backup.RestoreOptions{Options: options}, []int{1}), context.Canceled)
 	c.waitForOutput("can lose any one machine", "status")
-	return c
-}
-
-// journal/bugs/interrupted-restore-on-new-hosts-names-no-remedy.md. Remove the test with its row of docs/known-issues.md.
-func TestKnownIssueStatusSucceedsWhileNoGatewayReachesAShardRestoredOnNewHosts(t *testing.T) {
-	c := startClusterWithInterruptedRestore(t)
-	c.waitForReply("OK", c.getGatewayAddress("m2"), "", "SET", "b", "1") // Slot 3300 is in shard 0.
-	connection := respconn.Conn{Address: c.getGatewayAddress("m2")}
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second) // The gateway holds the request for longer.
-	defer cancel()
-	reply, _ := connection.Execute(ctx, "SET", "a", "1") // Slot 15495 is in shard 1.
-	require.NotEqual(t, "OK", string(reply.Bytes))
-	c.waitForOutput(`(?m)^1 .* ok$`, "status")
-}
-
-func TestRepeatedRestoreOnNewHostsNamesTheCommandThatRecordsThem(t *testing.T) {
-	c := startClusterWithInterruptedRestore(t)
-	require.Contains(t, c.requireFailure("restore", "--shard=1", "--input", c.getPath("backup")), "run leasekv recover --force")
-	c.requireSuccess("recover", "--force")
 	c.requireRestoredShardOnNewHost()
 }
 

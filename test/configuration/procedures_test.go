@@ -63,52 +63,24 @@ func TestAdoptReplacesAGroupWhoseDirectoriesWereMovedAway(t *testing.T) {
 	c.requireRestartableGroup(firstMachines...)
 }
 
-// The identity directories prove the first group, and the shards' layouts the second.
+// Nothing but the missing document shows the loss, because the identity files of the group are gone too.
 func TestBackupReportsALostConfiguration(t *testing.T) {
 	c := startCluster(t)
 	client := c.getClient()
 	status, err := client.GetStatus(t.Context(), client.GetCluster().Nodes[0])
 	require.NoError(t, err)
-	for _, name := range []string{"first-group", "second-group"} {
-		c.removePath("configuration", firstMachines...)
-		c.removePath("history/group", firstMachines...) // The other evidence must suffice.
-		if name == "second-group" {
-			for _, machine := range firstMachines {
-				path, err := identityfile.GetPath(status.Identity.File.GetDirectory(), client.GetCluster().ID, client.GetDocument().FormatGroupIdentityName(machine))
-				require.NoError(t, err)
-				require.NoError(t, path.RemoveFile())
-			}
-		}
-		c.startMachines(firstMachines...)
-		require.Contains(t, c.requireFailure("backup", "--output", c.getPath(name)), "no settings and users")
-		testcluster.RequireSuccess(t, "backup", "verify", c.getPath(name))
-
-		c.waitForOutput("the configuration group runs on m1, m2, m3", "adopt")
-		c.requireSuccess("backup", "--output", c.getPath(name+"-adopted"))
+	c.removePath("configuration", firstMachines...)
+	for _, machine := range firstMachines {
+		path, err := identityfile.GetPath(status.Identity.File.GetDirectory(), client.GetCluster().ID, client.GetDocument().FormatGroupIdentityName(machine))
+		require.NoError(t, err)
+		require.NoError(t, path.RemoveFile())
 	}
-}
+	c.startMachines(firstMachines...)
+	require.Contains(t, c.requireFailure("backup", "--output", c.getPath("backup")), "no settings and users")
+	testcluster.RequireSuccess(t, "backup", "verify", c.getPath("backup"))
 
-func TestBackupReportsALostConfigurationWithoutIdentityFiles(t *testing.T) {
-	for _, name := range []string{"recorded-at-init", "recorded-at-start"} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
-			client := c.getClient()
-			status, err := client.GetStatus(t.Context(), client.GetCluster().Nodes[0])
-			require.NoError(t, err)
-			if name == "recorded-at-start" { // As after an upgrade from release 0.4.0.
-				c.removePath("history/group", firstMachines...)
-				c.startMachines(firstMachines...)
-			}
-			c.removePath("configuration", firstMachines...)
-			for _, machine := range firstMachines {
-				path, err := identityfile.GetPath(status.Identity.File.GetDirectory(), client.GetCluster().ID, client.GetDocument().FormatGroupIdentityName(machine))
-				require.NoError(t, err)
-				require.NoError(t, path.RemoveFile())
-			}
-			c.startMachines(firstMachines...)
-			require.Contains(t, c.requireFailure("backup", "--output", c.getPath("backup")), "no settings and users")
-		})
-	}
+	c.waitForOutput("the configuration group runs on m1, m2, m3", "adopt")
+	c.requireSuccess("backup", "--output", c.getPath("adopted"))
 }
 
 func TestGroupReturnsWithTheDirectoriesFromBeforeARestore(t *testing.T) {

@@ -201,7 +201,7 @@ func (c *cluster) checkFeedKeys(n *node, state *kv.State, applied *committedEntr
 		}
 	}
 	expected, expectedCount := c.states[applied.version], state.CountKeys()
-	if c.hasDisabledSlots && state.HasSlotTable() { // No consumer may see the keys of disabled slots.
+	if c.hasDisabledSlots && !state.HasInitialSlots() { // No consumer may see the keys of disabled slots.
 		expected, expectedCount = modelState{}, 0
 	}
 	if values != expected || liveCount != equalCount || liveCount != expectedCount {

@@ -83,6 +83,9 @@ func (c *cluster) recordPayment(request *write, logTime raft.LogTime) {
 
 // recordExpiry handles a command that no client sent. Only the expiry of a hold or of keys is one.
 func (c *cluster) recordExpiry(encoded []byte, logTime raft.LogTime) {
+	if kv.Op(encoded[0]) == kv.OpCreateSlotTable { // A scenario proposes it in place of the node.
+		return
+	}
 	if kv.Op(encoded[0]) == kv.OpSealIDs && c.settings.SealCost > 0 {
 		c.countPath(pathIDsSealed)
 		return

@@ -10,11 +10,18 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// checkEpochWithDisabledSlots recovers a log without a slot table. No member may serve a slot in the new epoch, also after a power loss.
+// recoverInitialSlotTable is checkEpochWithDisabledSlots for a log with an initial slot table.
+func (i *faultGenerator) recoverInitialSlotTable() {
+	leader := i.findLeader().process.replica
+	if leader.ProposeCommand(kv.AppendCreateSlotTable(nil, slot.NewFullSet()), &uncheckedWrite{}) == nil { // A member may have an older build.
+		i.checkConvergence()
+		i.checkEpochWithDisabledSlots()
+	}
+}
+
+// checkEpochWithDisabledSlots recovers the shard. No member may serve a slot in the new epoch, also after a power loss.
 func (c *cluster) checkEpochWithDisabledSlots() {
 	expected := slot.NewFullSet()
-	c.initializeShard()
-	c.checkConvergence()
 	newFaultGenerator(c).replaceEpoch(expected...)
 	c.endFaults()
 	for range 2 {
@@ -38,7 +45,11 @@ func TestEveryMemberOfARecoveredEpochHasItsDisabledSlots(t *testing.T) {
 	for _, options := range serviceModes {
 		for seed := range uint64(40) {
 			c := newCluster(seed, drawSettings(seed), options)
-			require.Nil(t, c.catchViolation(c.checkEpochWithDisabledSlots), "%+v", options)
+			require.Nil(t, c.catchViolation(func() {
+				c.initializeShard()
+				c.checkConvergence()
+				c.checkEpochWithDisabledSlots()
+			}), "%+v", options)
 			c.closeNodes()
 		}
 	}

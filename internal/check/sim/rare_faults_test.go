@@ -22,6 +22,7 @@ type rareFault struct {
 // rareFaults is indexed by the planted defect that the fault must expose.
 var rareFaults = map[string]rareFault{
 	"dropped-state-used":   {1, (*faultGenerator).dropStateBesideLongerLogs},
+	"initial-slots-kept":   {1, (*faultGenerator).recoverInitialSlotTable},
 	"named-log-released":   {1, (*faultGenerator).crashAfterServiceRestart},
 	"permit-never-expires": {1, (*faultGenerator).stepClocksOfPausedLeader},
 	"permit-reading-stale": {1, (*faultGenerator).pauseLeaderAfterClockReadings},

@@ -59,8 +59,6 @@ type NodeDetails struct {
 	Layout *topology.Layout `json:"layout,omitempty"`
 	// Settings are those in effect.
 	Settings topology.Settings `json:"settings,omitempty"`
-	// HasLostGroup is true if the node has no document, although its machine has stored one of the incarnation, or run a node of its first group.
-	HasLostGroup bool `json:"has_lost_group,omitempty"`
 	// PolledUsersRevision is the highest ?users= of the recent requests, which is how gateways beside applications poll.
 	PolledUsersRevision uint64 `json:"polled_users_revision,omitempty"`
 	// MachineReports holds those of the last MaxMachineReportAge.

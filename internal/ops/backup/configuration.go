@@ -12,8 +12,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// ErrConfigurationLost means that a backup holds the data of the shards, but not the document that the cluster once had.
-var ErrConfigurationLost = errors.New("the backup has all data but no settings and users, because no responding machine still has those of the cluster's configuration group: " +
+// ErrConfigurationLost means that a backup holds the data of the shards, but no configuration document.
+var ErrConfigurationLost = errors.New("the backup has all data but no settings and users, because no responding machine has those of a configuration group: " +
 	"start any machine that is down, or run leasekv adopt and repeat every setting set, and then take another backup")
 
 // addConfiguration takes the newest copy of the document that it finds, because a backup must not depend on the configuration group.
@@ -22,7 +22,7 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) error 
 	if err != nil {
 		return err
 	} else if client.GetDocument() == nil {
-		return checkNoGroupExisted(ctx, client.WithCluster(client.GetCluster().AdoptIncarnation(cmp.Or(m.Origin, client.GetCluster().Incarnation))))
+		return checkUnsupervised(ctx, client.WithCluster(client.GetCluster().AdoptIncarnation(cmp.Or(m.Origin, client.GetCluster().Incarnation))))
 	}
 	store, err := adminclient.NewDocumentStore(client)
 	if err != nil {
@@ -37,11 +37,11 @@ func (m *Manifest) addConfiguration(ctx context.Context, options Options) error 
 	return nil
 }
 
-// checkNoGroupExisted returns ErrConfigurationLost if a responding node has evidence of a configuration group.
-func checkNoGroupExisted(ctx context.Context, client *adminclient.Client) error {
+// checkUnsupervised returns ErrConfigurationLost if a responding node has a supervisor, or has had one with a configuration group.
+func checkUnsupervised(ctx context.Context, client *adminclient.Client) error {
 	responses, _ := client.CollectDetails(ctx, client.GetCluster().Nodes) // Nodes may be down.
 	for _, response := range responses {
-		if response.HasLostGroup || response.Layout != nil && response.Layout.GroupEpoch != 0 {
+		if response.HasCache || response.Layout != nil && response.Layout.GroupEpoch != 0 {
 			return ErrConfigurationLost
 		}
 	}

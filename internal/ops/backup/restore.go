@@ -121,9 +121,10 @@ func (b *Backup) restoreTargets(ctx context.Context, options RestoreOptions, sha
 		err = options.ConfigureCluster(ctx, client, listLayouts(client.GetCluster(), shards, targets))
 	}
 	if err == nil {
-		if err = b.loadShards(ctx, options.Options, emptyShards, targets); err == nil {
-			err = recordRevisedLayouts(ctx, client, emptyShards, targets)
-		}
+		err = recordRevisedLayouts(ctx, client, emptyShards, targets)
+	}
+	if err == nil {
+		err = b.loadShards(ctx, options.Options, emptyShards, targets)
 	} else {
 		err = errors.Join(err, errIncomplete)
 	}

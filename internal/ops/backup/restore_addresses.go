@@ -30,6 +30,7 @@ func (t *restoreTarget) reviseAddresses(ctx context.Context, client *adminclient
 }
 
 // recordRevisedLayouts stores the layouts with new addresses, which the reconciler cannot fetch from the former ones.
+// It precedes the load, so that no shard serves at addresses that the other machines lack.
 func recordRevisedLayouts(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
 	shards = slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return !targets[shard].hasNewAddresses })
 	if len(shards) == 0 {
@@ -45,7 +46,7 @@ func recordRevisedLayouts(ctx context.Context, client *adminclient.Client, shard
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("shards %s have their data, but the other machines lack their new addresses: %w: run leasekv recover --force", formatShards(shards), err)
+		return fmt.Errorf("record the new addresses of shards %s: %w", formatShards(shards), err)
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ import (
 //	security/       certificates, users and secrets (RunLocal with TLS)
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
-//	history/        node-<id> names the history in which that node last had a leader, and group is the configuration.GroupRecord
+//	history/        node-<id> names the history in which that node last had a leader
 //	service/        <machine>/ holds the shared logs of that machine's service
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
 //	hold/           node-<id> postpones the restart of that node (only with faults enabled)

@@ -232,7 +232,6 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	if err != nil {
 		return err
 	}
-	s.recordGroup(document)
 	s.recordListingDocument(document)
 	s.document.Store(document)
 	s.updateProcesses(ctx, cluster)
@@ -243,16 +242,6 @@ func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Doc
 	}
 	s.publishUsers()
 	return os.RemoveAll(s.Directory.GetMembersFile())
-}
-
-// recordGroup follows the storing of document, which may be nil, so that a backup can report the loss of every copy.
-func (s *supervisor) recordGroup(document *configuration.Document) {
-	if document == nil {
-		return
-	}
-	if err := configuration.GetGroupRecord(s.Directory.joinPath(historyDirectoryName)).SaveIncarnation(document.Incarnation); err != nil {
-		s.Logger.Warn("cannot record that the cluster has a configuration group", "cause", err)
-	}
 }
 
 func hasEqualLayouts(document, previous *configuration.Document) bool {

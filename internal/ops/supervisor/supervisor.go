@@ -148,7 +148,6 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	if err := s.Directory.createSubdirectories(s.EnableFaults); err != nil {
 		return err
 	}
-	s.recordGroup(s.document.Load())
 	s.cluster.Store(s.client.GetCluster())
 	defer s.monitors.closeServers()
 	// After a change of members, a monitor's address may be outdated or taken by a machine that has joined.

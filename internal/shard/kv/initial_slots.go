@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"slices"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -43,7 +45,7 @@ func (s *State) executeCreateSlotTable(command *Command) Result {
 // IsInitial reports whether the shard serves the slots with which it was created, and has taken part in no move and no reassignment.
 // That includes a log from before SlotTableVersion, which has no slot table.
 func (s *SlotStatus) IsInitial() bool {
-	return len(s.Runs) == 0 || s.HighestID == 0 && len(s.ListSlots(SlotServed)) > 0
+	return len(s.Runs) == 0 || s.HighestID == 0 && slices.ContainsFunc(s.Runs, func(run SlotRun) bool { return run.State == SlotServed })
 }
 
 // HasInitialSlots is SlotStatus.IsInitial.

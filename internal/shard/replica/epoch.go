@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -101,7 +102,9 @@ func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced [
 	r.core.RecordDroppedMembers(&metadata, dropped)
 	r.endSnapshot()
 	if status := r.state.GetSlotStatus(); r.state.HasSlotTable() {
-		disabledSlots = status.ListSlots(kv.SlotServed)
+		if disabledSlots = status.ListSlots(kv.SlotServed); defect.InitialSlotsKept {
+			disabledSlots = nil
+		}
 	}
 	if len(disabledSlots) > 0 && r.state.HasInitialSlots() { // The first entry of the epoch disables any other table.
 		r.state.WithdrawKeys()
