@@ -46,6 +46,8 @@ The archiver does not use the change reader. Its order makes a target wait for t
 
 ## Why shards still start without a slot table
 
+[They now have one](slot-tables-everywhere.md). These were the obstacles.
+
 Giving every shard a table at `init` was meant to remove the branches for shards without one. It would remove none: shards at feature version 5, stored logs and backups, and clusters without a configuration group all need them, because a new epoch disables a table and only a group can reassign slots.
 It would also change a cluster that has never moved a slot for the worse. `recover` and `restore --shard` would need the group and a leader in every shard, a restore would drop the feed, and a feed from the oldest record would wait for all shards.
 A table that a new epoch keeps until the first move is the same mode under another name. The group must become mandatory first, and a reassignment must work without the shards that it does not concern.
