@@ -50,6 +50,7 @@ stage_common_files() {
     "$work_directory/leasekv" completion "$shell" >"$1/completions/leasekv.$shell"
   done
   cp -r README.md CHANGELOG.md LICENSE docs packaging/{leasekv.service,leasekv.default,leasekv.1,prometheus} "$1"
+  cp --parents examples/repair/undo_batch.py "$1"
   sed -i 's|^ExecStart=/usr/bin/|ExecStart=/usr/local/bin/|' "$1/leasekv.service"
   rm "$1"/prometheus/*_test.yml
   print_licenses >"$1/THIRD_PARTY_LICENSES"
@@ -68,7 +69,7 @@ stage_package_files() {
   install -Dm644 packaging/debian/lintian-overrides "$package/usr/share/lintian/overrides/leasekv"
   install -Dm644 packaging/debian/copyright "$documentation/copyright"
   install -d "$package/etc/leasekv" "$package/usr/share/man/man1"
-  cp -r "$source"/{README.md,CHANGELOG.md,THIRD_PARTY_LICENSES,docs,prometheus} "$documentation"
+  cp -r "$source"/{README.md,CHANGELOG.md,THIRD_PARTY_LICENSES,docs,examples,prometheus} "$documentation"
   gzip -9n <"$source/leasekv.1" >"$package/usr/share/man/man1/leasekv.1.gz"
   printf 'leasekv (%s) unstable; urgency=medium\n\n  * Release %s.\n\n -- %s  %s\n' \
     "$debian_version" "$version" "$maintainer" "$(date -Ru -d "@$SOURCE_DATE_EPOCH")" | gzip -9n >"$documentation/changelog.gz"

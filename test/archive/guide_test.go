@@ -21,7 +21,7 @@ func TestGuideRepairsABadBatch(t *testing.T) {
 	}
 	guide, err := os.ReadFile("../../docs/archive.md")
 	require.NoError(t, err)
-	blocks := regexp.MustCompile("(?s)## Repairing a bad batch.*?```sh\n(.*?)```.*?```python\n(.*?)```").FindStringSubmatch(string(guide))
+	blocks := regexp.MustCompile("(?s)## Repairing a bad batch.*?```sh\n(.*?)```.*?```sh\npython (.*?)```").FindStringSubmatch(string(guide))
 	location, workDirectory := t.TempDir(), t.TempDir()
 	f := startFixture(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1}, "--archive", location)
 	f.startArchiver()
@@ -42,7 +42,9 @@ func TestGuideRepairsABadBatch(t *testing.T) {
 	f.waitUntilArchived()
 
 	gateway, _ := f.Topology.FindGatewayAddress(f.Topology.Machines[0].Name)
-	repair := []string{python, "-c", blocks[2], "redis://" + gateway}
+	repository, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	repair := []string{"sh", "-ec", python + " " + repository + "/" + strings.Replace(blocks[2], "127.0.0.1:6379", gateway, 1)}
 	var output []byte
 	for _, arguments := range [][]string{{"sh", "-ec", blocks[1]}, repair, repair} {
 		command := exec.CommandContext(testcluster.NewContext(t), arguments[0], arguments[1:]...)
