@@ -70,6 +70,7 @@ func listRequiredPaths() []Path {
 		raft.EventFeatureVersionRaised, raft.EventUpgradeRequired, raft.EventDirectorySuperseded, raft.EventDirectoryRefused,
 		raft.EventRecoveryRequested, raft.EventRecoveryFinished, raft.EventMembershipChanged, raft.EventDriftExceeded,
 		raft.EventEntriesRelayed, raft.EventConfirmedByPeers, replica.EventStoredLogRead, replica.EventAnsweredDuringLoad,
+		replica.EventTransferDelegated, replica.EventDelegationFailed,
 	} {
 		paths = append(paths, getEventPath(kind))
 	}

@@ -51,6 +51,8 @@ const (
 	FeatureVersionPinnedIDs = FeatureVersionCuts
 	// FeatureVersionSealedIDs means that every member keeps old request IDs in files.
 	FeatureVersionSealedIDs = FeatureVersionCuts
+	// FeatureVersionDelegatedTransfers means that every member accepts a snapshot from a follower that its leader has chosen.
+	FeatureVersionDelegatedTransfers = FeatureVersionCuts
 	// FeatureVersionImports means that every member applies the numbered writes of an import.
 	FeatureVersionImports = FeatureVersionCuts
 	// FeatureVersionMoveTail means that every member keeps the last effects of a slot move, and that its leaders take runs of steps.

@@ -110,11 +110,17 @@ func (l *leaderState) isCaughtUp(follower *progress) bool {
 	return l.describePeer(follower).IsCaughtUp()
 }
 
-// CountCurrentCopies returns the number of voters, this leader included, that do not need its disk to catch up.
+// IsFollowerCurrent reports whether this node leads, and peer is a voter that does not need its disk to catch up.
+func (c *Core) IsFollowerCurrent(peer NodeID) bool {
+	follower := c.findFollower(peer)
+	return follower != nil && follower.isCounted() && c.leader.isResponsive(follower) && !c.leader.isBehindLog(follower)
+}
+
+// CountCurrentCopies returns the number of such voters, this leader included.
 func (c *Core) CountCurrentCopies() int {
 	count := 1
 	for _, follower := range c.leader.followers {
-		if follower.isCounted() && c.leader.isResponsive(follower) && !c.leader.isBehindLog(follower) {
+		if c.IsFollowerCurrent(follower.id) {
 			count++
 		}
 	}

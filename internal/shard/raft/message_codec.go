@@ -41,6 +41,7 @@ var (
 	taggedAppendResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewUintField(12, math.MaxUint64, func(m *Message) *GrantID { return &m.AppendResponse.Grant }),
 		wire.NewUintField(13, math.MaxInt64/2, func(m *Message) *int64 { return &m.AppendResponse.WallTime }),
+		wire.NewUintField(15, math.MaxInt64, func(m *Message) *Index { return &m.AppendResponse.SnapshotIndex }),
 		wire.NewBoolField(30, func(m *Message) *bool { return &m.AppendResponse.IsMemoryCritical }),
 	})
 	taggedVoteResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
@@ -49,9 +50,14 @@ var (
 	taggedSnapshotFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewUintField(20, math.MaxInt64/4, func(m *Message) *int64 { return &m.Snapshot.MemorySize }),
 		wire.NewUintField(21, MaxMemberCount, func(m *Message) *int { return &m.Snapshot.CopyCount }),
+		wire.NewUintField(22, math.MaxUint32, func(m *Message) *NodeID { return &m.Snapshot.Leader }),
 	})
 	taggedSnapshotResponseFields = slices.Concat(taggedHeaderFields, wire.TaggedFields[Message]{
 		wire.NewStringField(30, func(m *Message) *string { return &m.SnapshotResponse.KnownFiles }),
+		wire.NewUintField(31, math.MaxUint32, func(m *Message) *NodeID { return &m.SnapshotResponse.Delegation.Target }),
+		wire.NewUintField(32, math.MaxInt64, func(m *Message) *Index { return &m.SnapshotResponse.Delegation.Index }),
+		wire.NewUintField(33, MaxWindowSize, func(m *Message) *int { return &m.SnapshotResponse.Delegation.WindowSize }),
+		wire.NewUintField(34, MaxMemberCount, func(m *Message) *int { return &m.SnapshotResponse.Delegation.CopyCount }),
 	})
 )
 

@@ -64,6 +64,8 @@ type AppendResponse struct {
 	IsOutOfMemory, IsMemoryCritical bool
 	// WallTime, unless 0, is the follower's, in Unix milliseconds.
 	WallTime int64
+	// SnapshotIndex, unless 0, is that of a snapshot that the follower could send to another.
+	SnapshotIndex Index
 }
 
 // VoteRequest is the payload of MessagePreVote and MessageVote.
@@ -125,6 +127,8 @@ type SnapshotChunk struct {
 	// MemorySize is that of the sender's state, and CopyCount its Core.CountCurrentCopies. Release 0.5.0 sends neither.
 	MemorySize int64
 	CopyCount  int
+	// Leader is None unless it has delegated the transfer to the sender.
+	Leader NodeID
 }
 
 // SnapshotResponse is the payload of MessageSnapshotResponse. It acknowledges the chunks up to Sequence, or refuses the transfer.
@@ -133,6 +137,16 @@ type SnapshotResponse struct {
 	IsRejected               bool
 	// KnownFiles accompanies the acknowledgement of chunk 0. It lists the files of request IDs that need not be sent.
 	KnownFiles string
+	// Delegation is zero unless a leader sends the message. Sequence is then the first chunk that the target lacks.
+	Delegation TransferDelegation
+}
+
+// TransferDelegation asks a follower to send its snapshot at Index to Target.
+type TransferDelegation struct {
+	Target NodeID
+	Index  Index
+	// WindowSize and CopyCount are the leader's Core.GetWindowSize and Core.CountCurrentCopies.
+	WindowSize, CopyCount int
 }
 
 // CommitReport is the payload of MessageQuery and MessageQueryResponse.

@@ -20,6 +20,10 @@ func (r *Replica) ConfirmIndex(done func(raft.Index, error)) {
 // call until the result suffices. Indexes grow across epochs, so an obsolete state never does.
 func (r *Replica) RequestSnapshot(minIndex raft.Index) raft.Index {
 	if r.snapshots.newestIndex < minIndex && r.core.GetStatus().AppliedIndex >= minIndex {
+		// The caller would otherwise wait for two snapshots.
+		if task := r.snapshots.current; task != nil && task.isPaced && task.metadata.Index < minIndex && !r.snapshots.isRequested && !task.isCommitting {
+			r.endSnapshot()
+		}
 		r.snapshots.isRequested = true
 	}
 	return r.snapshots.adoptedIndex

@@ -46,7 +46,7 @@ func (r *Replica) isSnapshotFaster(index raft.Index) bool {
 	if index >= adoptedIndex || index == 0 {
 		return index < adoptedIndex
 	}
-	if members, _ := r.core.GetMembership(); r.core.CountCurrentCopies() >= members.CountQuorum() {
+	if r.hasCurrentMajority() {
 		return false
 	}
 	reader, found := store.FindEntries(index, adoptedIndex)

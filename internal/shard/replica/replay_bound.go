@@ -12,10 +12,10 @@ const (
 	smallStateRate, largeStateRate   = 256 << 20, 600 << 20
 	minReplayBound, usualReplayBound = time.Second, 2500 * time.Millisecond
 	// A snapshot starts at startShare of the bound, times snapshotter.thresholdFactor, and is paced to be complete at the bound.
-	// One that starts within the last 1/lateStartDivisor, as after a restart, also writes lateRate bytes a second.
+	// One that starts within the last 1/lateStartDivisor, as after a restart, writes at least lateRate bytes a second.
 	startShare       = 0.55
 	lateStartDivisor = 8
-	lateRate         = 32 << 20
+	lateRate         = 16 << 20
 	// Such snapshots cover at most maxStateRate bytes of memory a second, and their jobs run for at most 1/diskTimeDivisor of
 	// the time. A bulk load exceeds the bound while it lasts, instead of giving half of the CPU or the disk to snapshots.
 	maxStateRate    = 128 << 20
@@ -58,13 +58,17 @@ func (r *Replica) chargeDiskTime(task *snapshotTask) {
 type replayPace struct {
 	startTime, remainingTime time.Duration
 	stateSize                int64
-	isLate                   bool
+	// minRate is in bytes a second.
+	minRate float64
 }
 
 func (r *Replica) newReplayPace() replayPace {
 	startTime, bound := r.estimateReplayTime(), r.computeReplayBound()
-	minRemainingTime := bound / lateStartDivisor
-	return replayPace{startTime, max(bound-startTime, minRemainingTime), r.measureCopySize(), bound-startTime < minRemainingTime}
+	pace := replayPace{startTime, bound - startTime, r.measureCopySize(), minSnapshotRate}
+	if pace.remainingTime < bound/lateStartDivisor {
+		pace.remainingTime, pace.minRate = bound/lateStartDivisor, lateRate
+	}
+	return pace
 }
 
 // computeDueSize returns the bytes of the snapshot that must be written at replayTime.

@@ -87,3 +87,14 @@ func TestSlowDiskPostponesTheNextSnapshotForTheReplayTime(t *testing.T) {
 	n.now = startTime.Add(diskTimeDivisor * duration)
 	require.True(t, n.isReplayLong())
 }
+
+func TestRequestedSnapshotReplacesAnOlderOneInProgress(t *testing.T) {
+	t.Parallel()
+	n := newSnapshottingNode(t)
+	n.runDebits(1)
+	n.runFor(10 * time.Millisecond)
+	require.False(t, n.hasNoSnapshotTask())
+	minIndex, previousIndex := n.GetStatus().AppliedIndex, n.snapshots.adoptedIndex
+	n.runUntil(time.Minute, func() bool { return n.RequestSnapshot(minIndex) != previousIndex })
+	require.GreaterOrEqual(t, n.snapshots.adoptedIndex, minIndex)
+}

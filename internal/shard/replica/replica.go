@@ -180,6 +180,7 @@ type Replica struct {
 	snapshots snapshotter
 	logSender logSender
 	senders   []*snapshotSender
+	delegator delegator
 	// transferCount numbers the snapshot transfers that this process sends.
 	transferCount uint64
 	receiver      snapshotReceiver
@@ -259,6 +260,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 		r.receiveAgreedHash(message)
 	case raft.MessageAppendResponse:
 		r.receiveFollowerHash(message)
+		r.receiveSnapshotOffer(message)
 		r.receiveDiskProgress(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
@@ -314,6 +316,7 @@ func (r *Replica) Process() time.Duration {
 	}
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])
+		r.attachSnapshotOffer(&messages[i])
 		r.attachMemoryReport(&messages[i])
 		r.attachWallTime(&messages[i])
 		r.attachDiskProgress(&messages[i])

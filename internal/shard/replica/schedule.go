@@ -22,6 +22,7 @@ const (
 	classLeaderlessLoad
 	classLoad
 	classTransfer
+	classRequestedSnapshot
 	classSnapshot
 )
 
@@ -75,7 +76,11 @@ func (r *Replica) describeTransfer(resource schedule.Resource, chunk *raft.Snaps
 
 // describeSnapshot returns the request for writing a snapshot faster than the size of the log requires.
 func (r *Replica) describeSnapshot() schedule.Request {
-	return schedule.Request{Resource: schedule.ResourceDisk, Priority: classSnapshot, Concurrency: r.countConcurrentTransfers()}
+	request := schedule.Request{Resource: schedule.ResourceDisk, Priority: classSnapshot, Concurrency: r.countConcurrentTransfers()}
+	if r.snapshots.isRequested {
+		request.Priority = classRequestedSnapshot
+	}
+	return request
 }
 
 // countConcurrentTransfers leaves half of the CPUs to requests, and lets no single slow link hold up the host.

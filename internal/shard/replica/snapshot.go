@@ -76,6 +76,8 @@ type snapshotTask struct {
 	onDurable func()
 	// hasAdvanced is true if records were encoded since advanceSenders last ran.
 	hasAdvanced bool
+	// isCommitting is true from the start of the last job.
+	isCommitting bool
 	// dueTime is when the next step was due, or clock.Never if the task has waited for its pace or its disk.
 	dueTime clock.Instant
 
@@ -196,15 +198,23 @@ func (r *Replica) isSnapshotOverdue() bool {
 // disk space and memory come first. For any other reason to hurry, task waits for its turn on the host.
 func (r *Replica) scheduleChunk(task *snapshotTask) (chunkTime clock.Instant, deficit int64) {
 	deficit, timeDeficit := r.getDeficits(task)
-	if !r.snapshots.isRequested && !task.replayPace.isLate && timeDeficit <= 0 {
+	if !r.snapshots.isRequested && timeDeficit <= 0 {
 		task.ticket.Release()
 	} else if !r.isBulk(task.replayPace.stateSize) || r.snapshots.isAwaited || task.ticket.Submit(r.options.Host, r.describeSnapshot()) == schedule.Admitted {
-		return beginning, max(deficit, timeDeficit)
+		return beginning, max(deficit, timeDeficit, r.getRequestedDeficit())
 	}
 	if deficit >= 0 || r.isRetainingTooMuch(task) {
 		return beginning, deficit
 	}
-	return task.startTime.Add(time.Duration(-deficit) * (time.Second / minSnapshotRate)), deficit
+	return task.startTime.Add(time.Duration(float64(-deficit) / task.replayPace.minRate * float64(time.Second))), deficit
+}
+
+// getRequestedDeficit lets a follower write the snapshot for a backup in the largest jobs. Its steps delay no read.
+func (r *Replica) getRequestedDeficit() int64 {
+	if !r.snapshots.isRequested || r.core.IsLeader() {
+		return 0
+	}
+	return maxChunkCount * int64(r.options.SnapshotChunkSize)
 }
 
 // isRetainingTooMuch reports whether task must ignore its pace to free memory. Deletes and expiry
@@ -245,6 +255,7 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 		return r.now
 	}
 	var damage error
+	task.isCommitting = isLast
 	r.runStep(&task.job, func() error {
 		for index, chunk := range task.chunks {
 			if damage = task.verifier.VerifyChunk(chunk); damage != nil {

@@ -117,15 +117,15 @@ func (s snapshotResponder) sendResponse(sequence uint64, isRejected bool) {
 }
 
 func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
-	chunk := message.Snapshot
-	if !r.isLoaded || message.Term != r.core.GetTerm() || !r.core.IsTermLeader(message.From) {
+	chunk, leader := message.Snapshot, cmp.Or(message.Snapshot.Leader, message.From)
+	if !r.isLoaded || message.Term != r.core.GetTerm() || !r.core.IsTermLeader(leader) {
 		return
 	}
 	// A delayed append, from before the feature version rose, may have introduced the leader.
-	if chunk.Metadata.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() || !r.core.AcceptSnapshot(message.From, chunk.Metadata) {
+	if chunk.Metadata.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() || !r.core.AcceptSnapshot(leader, chunk.Metadata) {
 		return
 	}
-	responder := snapshotResponder{r, message.From, message.Term, chunk.TransferNumber}
+	responder := snapshotResponder{r, leader, message.Term, chunk.TransferNumber}
 	receiver := &r.receiver
 	if r.reportBusyJob(responder); receiver.current != nil && receiver.current.isComplete {
 		return
@@ -142,6 +142,10 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	if chunk.Sequence < task.nextSequence {
 		responder.sendResponse(task.nextSequence-1, false)
 		return
+	}
+	if _, isRepeated := task.queue[chunk.Sequence]; isRepeated && chunk.Sequence == task.nextSequence && leader != message.From {
+		// The leader cannot otherwise tell a wait for the host's schedule from a broken link.
+		responder.sendResponse(raft.BusySequence, false)
 	}
 	task.deadline = r.options.Clock.Now().Raw.Add(max(r.options.Timing.ElectionTimeout, raft.MaxCopyTimeout))
 	if task.queueChunk(chunk); chunk.Sequence == 0 {

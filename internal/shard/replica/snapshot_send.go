@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -54,7 +55,12 @@ type snapshotSender struct {
 	// resendTime is the earliest time of a resend or, if isRejected, of a new transfer.
 	resendTime clock.Instant
 	isRejected bool
+	// delegation is zero if this node leads. Otherwise the leader must renew it by delegationDeadline.
+	delegation         raft.TransferDelegation
+	delegationDeadline clock.Instant
 }
+
+func (s *snapshotSender) isDelegated() bool { return s.message.Snapshot.Leader != raft.None }
 
 type snapshotChunk struct {
 	data   []byte
@@ -81,33 +87,40 @@ func (r *Replica) findSender(peer raft.NodeID) *snapshotSender {
 	return nil
 }
 
-// advanceSenders starts, continues and ends transfers, and returns when it next has to run.
-func (r *Replica) advanceSenders() clock.Instant {
+func (r *Replica) endSenders(shouldEnd func(*snapshotSender) bool) {
 	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
-		// A follower that has installed this snapshot may already need a newer one.
-		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.CanContinueSnapshot(sender.message.To) ||
-			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Metadata.Index) || sender.isRejected && r.now >= sender.resendTime ||
-			!sender.isPipelined && r.snapshots.adoptedIndex != sender.message.Snapshot.Metadata.Index && !r.canContinueFrom(sender.message.Snapshot.Metadata.Index)
-		if isObsolete = isObsolete || r.isStateDisputed(); isObsolete {
+		isEnded := shouldEnd(sender)
+		if isEnded {
 			r.endJob(&sender.job)
 		}
-		return isObsolete
+		return isEnded
 	})
+}
+
+// isTransferObsolete reports whether the leader of term must stop the transfer of the snapshot at index to peer.
+func (r *Replica) isTransferObsolete(term raft.Term, peer raft.NodeID, index raft.Index) bool {
+	// A follower that has installed this snapshot may already need a newer one.
+	return term != r.core.GetTerm() || !r.core.CanContinueSnapshot(peer) || r.core.HasPeerSynced(peer, index) || r.isStateDisputed()
+}
+
+func (r *Replica) isSenderObsolete(sender *snapshotSender) bool {
+	if sender.isDelegated() {
+		return sender.message.Term != r.core.GetTerm() || r.now >= sender.delegationDeadline
+	}
+	index := sender.message.Snapshot.Metadata.Index
+	return r.isTransferObsolete(sender.message.Term, sender.message.To, index) || sender.isRejected && r.now >= sender.resendTime ||
+		!sender.isPipelined && r.snapshots.adoptedIndex != index && !r.canContinueFrom(index)
+}
+
+// advanceSenders starts, continues and ends transfers, and returns when it next has to run.
+func (r *Replica) advanceSenders() clock.Instant {
+	r.endSenders(r.isSenderObsolete)
+	r.endDelegations()
 	r.options.Store.PinEntries(r.core.GetPinnedIndex())
-	if !r.core.IsLeader() {
-		return clock.Never
+	if r.core.IsLeader() {
+		r.startTransfers()
 	}
-	membership, _ := r.core.GetMembership()
-	for _, member := range membership {
-		if r.core.IsBehindLog(member.ID) && r.findSender(member.ID) == nil && !r.sendStoredLog(member.ID) && !r.isStateDisputed() {
-			r.startSender(member.ID)
-		}
-	}
-	if task := r.snapshots.current; task != nil {
-		task.hasAdvanced = false
-	}
-	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.findOldestPageRead(), r.now)))
-	deadline := clock.Never
+	deadline := r.renewDelegations()
 	for _, sender := range r.senders {
 		if !sender.isRejected {
 			r.advanceSender(sender)
@@ -119,25 +132,40 @@ func (r *Replica) advanceSenders() clock.Instant {
 	return deadline
 }
 
+func (r *Replica) startTransfers() {
+	membership, _ := r.core.GetMembership()
+	for _, member := range membership {
+		peer := member.ID
+		if r.core.IsBehindLog(peer) && r.findSender(peer) == nil && r.findDelegation(peer) == nil && !r.sendStoredLog(peer) && !r.isStateDisputed() && !r.delegateTransfer(peer) {
+			r.startSender(peer)
+		}
+	}
+	if task := r.snapshots.current; task != nil {
+		task.hasAdvanced = false
+	}
+	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.findOldestPageRead(), r.now)))
+}
+
 // advanceSender sends the chunks that the window allows, and reads ahead of it.
 func (r *Replica) advanceSender(sender *snapshotSender) {
-	peer := sender.message.To
-	if r.now >= sender.resendTime && r.core.HasPeerAcknowledged(peer, sender.round) {
+	windowSize := cmp.Or(sender.delegation.WindowSize, r.core.GetWindowSize(sender.message.To))
+	if r.now >= sender.resendTime && (sender.isDelegated() || r.core.HasPeerAcknowledged(sender.message.To, sender.round)) {
 		sender.sentCount = 0
 	}
 	isAdmitted := r.admitSender(sender)
 	// Until its turn, a transfer only keeps the follower from abandoning it.
 	for sender.sentCount < len(sender.chunks) && (isAdmitted || r.now >= sender.resendTime) &&
-		(sender.sentCount == 0 || isAdmitted && sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < r.core.GetWindowSize(peer)) {
+		(sender.sentCount == 0 || isAdmitted && sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < windowSize) {
 		message, payload, chunk := sender.message, *sender.message.Snapshot, sender.chunks[sender.sentCount]
 		payload.Sequence, payload.Data, payload.IsLast = payload.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
 		message.Snapshot = &payload
 		r.options.Network.Send(&message)
-		sender.sentCount++
-		sender.round = r.core.GetNextRound()
+		if sender.sentCount++; !sender.isDelegated() {
+			sender.round = r.core.GetNextRound()
+		}
 		r.postponeResend(sender)
 	}
-	jobSize := max(chunksPerJob, min(sender.jobChunkCount, r.core.GetWindowSize(peer)/defaultSnapshotChunkSize)) * r.options.SnapshotChunkSize
+	jobSize := max(chunksPerJob, min(sender.jobChunkCount, windowSize/defaultSnapshotChunkSize)) * r.options.SnapshotChunkSize
 	isExhausted := measureChunks(sender.chunks[sender.sentCount:]) < jobSize
 	if isExhausted && !sender.isBusy && !includesLastChunk(sender.chunks) && (sender.isPipelined || !sender.hasFiles) {
 		r.readChunks(sender, jobSize)
@@ -148,14 +176,20 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 // so that no two hosts wait for each other.
 func (r *Replica) admitSender(sender *snapshotSender) bool {
 	payload := sender.message.Snapshot
-	payload.CopyCount = r.core.CountCurrentCopies()
+	if !sender.isDelegated() {
+		payload.CopyCount = r.core.CountCurrentCopies()
+	}
 	return !sender.isPipelined || !r.isBulk(payload.MemorySize) ||
 		sender.ticket.Submit(r.options.Host, r.describeTransfer(schedule.ResourceDisk, payload)) == schedule.Admitted
 }
 
 // postponeResend waits for at least the window's period, so that a resend starts with the smallest window.
 func (r *Replica) postponeResend(sender *snapshotSender) {
-	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, r.core.GetWindowPeriod(sender.message.To)))
+	delay := r.core.GetWindowPeriod(sender.message.To)
+	if sender.isDelegated() {
+		delay = r.getRenewalInterval()
+	}
+	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, delay))
 }
 
 // findOldestJobStart returns the start of the oldest disk job that delays a transfer, or clock.Never.
@@ -191,10 +225,14 @@ func (r *Replica) startSender(peer raft.NodeID) {
 	}
 	r.core.ReportSnapshotProgress(peer, index, 0)
 	r.transferCount++
+	r.addSender(peer, index, r.transferCount)
+}
+
+func (r *Replica) addSender(peer raft.NodeID, index raft.Index, transferNumber uint64) *snapshotSender {
 	sender := &snapshotSender{resendTime: beginning, message: raft.Message{
 		Type: raft.MessageSnapshot, From: r.options.ID, To: peer, Term: r.core.GetTerm(),
 		Snapshot: &raft.SnapshotChunk{
-			TransferNumber: r.transferCount, Metadata: raft.SnapshotMetadata{Position: raft.Position{Index: index}},
+			TransferNumber: transferNumber, Metadata: raft.SnapshotMetadata{Position: raft.Position{Index: index}},
 			// The state may have shrunk since the snapshot.
 			MemorySize: max(r.measureCopySize(), r.options.Store.GetSnapshotSize()),
 		},
@@ -205,6 +243,7 @@ func (r *Replica) startSender(peer raft.NodeID) {
 		}
 	}
 	r.senders = append(r.senders, sender)
+	return sender
 }
 
 func (r *Replica) readChunks(sender *snapshotSender, jobSize int) {
@@ -248,29 +287,39 @@ func (r *Replica) readChunks(sender *snapshotSender, jobSize int) {
 func (r *Replica) replaceDamagedSnapshot(index raft.Index, damage error) {
 	r.options.Logger.Error("replacing a damaged snapshot from memory; test this node's disk", "error", damage)
 	r.snapshots.damagedIndex, r.snapshots.needsReplacement, r.snapshots.isRequested = index, true, true
-	for _, sender := range r.senders {
-		r.endJob(&sender.job)
-	}
-	r.senders = nil
+	r.endSenders(func(*snapshotSender) bool { return true })
 }
 
-// receiveSnapshotResponse drops the chunks up to the acknowledged one. The last chunk gets no
-// response: the transfer ends when the follower acknowledges an append.
 func (r *Replica) receiveSnapshotResponse(response *raft.Message) {
 	ack := response.SnapshotResponse
-	sender := r.findSender(response.From)
-	if sender == nil || sender.isRejected || response.Term != sender.message.Term || ack.TransferNumber != sender.message.Snapshot.TransferNumber ||
-		ack.Sequence < sender.message.Snapshot.Sequence || ack.Sequence >= sender.message.Snapshot.Sequence+uint64(len(sender.chunks)) {
-		return
+	switch sender := r.findSender(response.From); {
+	case ack.Delegation.Target != raft.None:
+		r.receiveDelegation(response)
+	case sender == nil || sender.isDelegated() || response.Term != sender.message.Term || ack.TransferNumber != sender.message.Snapshot.TransferNumber:
+		r.receiveDelegatedResponse(response)
+	default:
+		if size, isStored := r.dropAcknowledgedChunks(sender, ack); isStored {
+			r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Metadata.Index, size)
+		}
 	}
-	count := int(ack.Sequence-sender.message.Snapshot.Sequence) + 1
+}
+
+// dropAcknowledgedChunks drops the chunks up to the acknowledged one, and returns their size. The last chunk gets no
+// response: the transfer ends when the follower acknowledges an append.
+func (r *Replica) dropAcknowledgedChunks(sender *snapshotSender, ack *raft.SnapshotResponse) (size int, isStored bool) {
+	first := sender.message.Snapshot.Sequence
+	if sender.isRejected || ack.Sequence < first || ack.Sequence >= first+uint64(len(sender.chunks)) {
+		return 0, false
+	}
+	count := int(ack.Sequence-first) + 1
 	if sender.isRejected = ack.IsRejected; sender.isRejected || includesLastChunk(sender.chunks[:count]) {
-		return
+		return 0, false
 	}
-	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Metadata.Index, measureChunks(sender.chunks[:count]))
+	size = measureChunks(sender.chunks[:count])
 	sender.chunks, sender.sentCount = slices.Delete(sender.chunks, 0, count), max(sender.sentCount-count, 0)
 	sender.message.Snapshot.Sequence, sender.isPipelined, sender.knownFiles = ack.Sequence+1, true, kv.KnownFiles(ack.KnownFiles)
 	r.postponeResend(sender)
+	return size, true
 }
 
 // beginning precedes every clock reading.

@@ -126,7 +126,7 @@ func logEvent(logger *slog.Logger, event raft.Event) {
 	switch event.Kind {
 	case EventStoredLogRead, EventAnsweredDuringLoad, raft.EventEntriesRelayed, raft.EventConfirmedByPeers, raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
 		level = slog.LevelDebug
-	case EventStateDropped, raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
+	case EventStateDropped, EventDelegationFailed, raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
 		level = slog.LevelWarn
 	}
 	if logger.Enabled(context.Background(), level) {
