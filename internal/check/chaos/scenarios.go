@@ -99,6 +99,7 @@ func listStandardScenarios() []Scenario {
 		{Name: "kill-leader", Description: "the leader is killed three times while its messages are delayed", shardSteps: killLeaders},
 		{Name: "kill-minority", Description: "the leader and a follower (of five) lose power and stay down", shardSteps: killMinority},
 		{Name: "kill-all", Description: "every node loses power at once, twice", clusterSteps: killAllTwice},
+		{Name: "host-schedule", Description: "nodes with much data are paused and killed during their transfers and loads", clusterSteps: interruptScheduledWork},
 		{Name: "full-restart", Description: "the supervisor and all nodes stop and start again", clusterSteps: restartCluster},
 		{Name: "cut-leader", Description: "the leader is cut off from its peers, but not from clients", shardSteps: cutLeader, keepsProcesses: true},
 		{Name: "pause-leader", Description: "the leader is paused until it is deposed, and resumes cut off", shardSteps: pauseUntilDeposed, keepsProcesses: true},

@@ -47,16 +47,21 @@ func (w *bulkWriter) writeValues(ctx, stopContext context.Context, loader *clien
 	}
 }
 
-func injectFaultsBesideBulkLoad(s *script) {
-	var loader *client.Client
+// connectLoader returns nil if the script has failed.
+func (s *script) connectLoader(isBulk bool) (loader *client.Client) {
 	s.runStep("connect the bulk load", func(ctx context.Context) (err error) {
-		options := client.Options{AllowAnyIncarnation: true, IsBulk: true, RetryTimeout: s.scaleTimeout(2), GetCredentials: adminclient.GetCredentialSource(s.cluster)}
+		options := client.Options{AllowAnyIncarnation: true, IsBulk: isBulk, RetryTimeout: s.scaleTimeout(2), GetCredentials: adminclient.GetCredentialSource(s.cluster)}
 		for _, node := range s.cluster.Nodes {
 			options.Addresses = append(options.Addresses, node.GetClientAddress())
 		}
 		loader, err = client.Dial(ctx, options)
 		return err
 	})
+	return loader
+}
+
+func injectFaultsBesideBulkLoad(s *script) {
+	loader := s.connectLoader(true)
 	if loader == nil {
 		return
 	}
