@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
@@ -35,8 +36,12 @@ func interruptScheduledWork(s *script) {
 	defer loader.Close()
 	valueCount := fillValuesPerShard * s.cluster.ShardCount
 	for index := range valueCount {
-		key, value := formatFillValue(index)
-		s.retryStep("store a large value", func(ctx context.Context) error { return loader.Set(ctx, key, value) })
+		// A short command is not paced as a large write would be.
+		key, _ := formatFillValue(index)
+		s.retryStep("store a large value", func(ctx context.Context) error {
+			_, err := loader.Execute(ctx, "SETRANGE", key, strconv.Itoa(fillValueSize), key)
+			return err
+		})
 	}
 	s.writeSnapshots()
 	sleepRandomly := func() { s.sleepFor(time.Duration(s.random.Int64N(int64(maxTransferDelay)))) }
@@ -45,6 +50,11 @@ func interruptScheduledWork(s *script) {
 			s.waitUntilHealthy(shard)
 		}
 	}
+	// This also leaves no node the log before its snapshot in memory.
+	killAll(s)
+	sleepRandomly()
+	s.holdFault(2, pauseProcess(), s.cluster.GetMachineNodes(s.leader.Machine)...)
+	waitUntilHealthy()
 	// A leader sends by itself while its followers are slow to respond, so a busy host may need further rounds.
 	const maxRoundCount = 10
 	kinds, isDelegated := []faultKind{pauseProcess(), killProcess()}, false
@@ -60,10 +70,6 @@ func interruptScheduledWork(s *script) {
 		waitUntilHealthy()
 		isDelegated = s.hasLoggedEvent(string(replica.EventTransferDelegated))
 	}
-	killAll(s)
-	sleepRandomly()
-	s.holdFault(2, pauseProcess(), s.cluster.GetMachineNodes(s.leader.Machine)...)
-	waitUntilHealthy()
 	s.checkFillValues(loader, valueCount)
 	s.recordExpectation(history.Expectations, isDelegated, "a follower has been asked to send its snapshot")
 }

@@ -11,14 +11,15 @@ import (
 
 // clusterCommands are the script commands that do not begin with a list of nodes.
 var clusterCommands = map[string]func(*script, arguments){
-	"create":     (*script).prepareData,
-	"advance":    (*script).advanceTime,
-	"compact":    func(s *script, _ arguments) { s.compactLeaderLog() },
-	"wait-lease": (*script).waitForLease,
-	"lease":      (*script).printLeaseholder,
-	"campaigns":  (*script).printCampaignCount,
-	"gap":        (*script).printLongestGap,
-	"writes":     (*script).printWriteOutcomes,
+	"create":      (*script).prepareData,
+	"advance":     (*script).advanceTime,
+	"compact":     func(s *script, _ arguments) { s.compactLeaderLog() },
+	"omit-offers": func(s *script, _ arguments) { s.state.omitsOffers = true },
+	"wait-lease":  (*script).waitForLease,
+	"lease":       (*script).printLeaseholder,
+	"campaigns":   (*script).printCampaignCount,
+	"gap":         (*script).printLongestGap,
+	"writes":      (*script).printWriteOutcomes,
 	"reached": func(s *script, a arguments) {
 		s.printLine("%s: %t", a.positional[0], s.paths[Path(a.positional[0])] > 0)
 	},
@@ -206,7 +207,13 @@ func (s *script) applyRules(message *raft.Message, encoded []byte) (isTaken bool
 		}
 		return rule.isDropped
 	}
-	return false
+	if message.Type != raft.MessageAppendResponse || !s.state.omitsOffers {
+		return false
+	}
+	stripped, response := *message, *message.AppendResponse
+	stripped.AppendResponse, response.SnapshotIndex = &response, 0
+	s.transmitMessage(&s.links[message.From][message.To], receiver, raft.AppendMessage(nil, &stripped))
+	return true
 }
 
 // deliverHeldMessages delivers every held message now, whatever the rules say.

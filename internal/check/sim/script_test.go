@@ -87,8 +87,10 @@ type script struct {
 // scriptState is what a script knows about its current cluster.
 type scriptState struct {
 	// origin is the true time from which "advance to=" counts.
-	origin       time.Duration
-	rules        []messageRule
+	origin time.Duration
+	rules  []messageRule
+	// omitsOffers keeps followers from offering their snapshots, so that the leader must send its own.
+	omitsOffers  bool
 	heldMessages []*event
 	images       map[*node]machineImage
 	// sharedLogPaths holds the shared log of each node at its last power loss.

@@ -28,9 +28,14 @@ const (
 
 // delegator is the leader's part.
 type delegator struct {
-	// offers holds, for each follower, the last value of raft.AppendResponse.SnapshotIndex.
-	offers    map[raft.NodeID]raft.Index
+	offers    map[raft.NodeID]snapshotOffer
 	transfers []*delegatedTransfer
+}
+
+// snapshotOffer holds fields of a follower's last raft.AppendResponse.
+type snapshotOffer struct {
+	index raft.Index
+	nonce uint64
 }
 
 type delegatedTransfer struct {
@@ -58,11 +63,17 @@ func (r *Replica) canSendAsSource() bool {
 }
 
 func (r *Replica) receiveSnapshotOffer(response *raft.Message) {
-	if d, index := &r.delegator, response.AppendResponse.SnapshotIndex; d.offers[response.From] != index {
-		if d.offers == nil {
-			d.offers = map[raft.NodeID]raft.Index{}
-		}
-		d.offers[response.From] = index
+	d, offer := &r.delegator, snapshotOffer{response.AppendResponse.SnapshotIndex, response.AppendResponse.Nonce}
+	previous := d.offers[response.From]
+	if offer == previous {
+		return
+	}
+	if d.offers == nil {
+		d.offers = map[raft.NodeID]snapshotOffer{}
+	}
+	if d.offers[response.From] = offer; offer.nonce != previous.nonce {
+		// A target that has restarted needs a new transfer.
+		d.transfers = slices.DeleteFunc(d.transfers, func(transfer *delegatedTransfer) bool { return transfer.request.Delegation.Target == response.From })
 	}
 }
 
@@ -88,19 +99,19 @@ func (r *Replica) delegateTransfer(target raft.NodeID) bool {
 	members, _ := r.core.GetMembership()
 	source, offers := raft.None, r.delegator.offers
 	for _, member := range members {
-		if member.ID != target && offers[member.ID] > offers[source] && r.core.IsFollowerCurrent(member.ID) {
+		if member.ID != target && offers[member.ID].index > offers[source].index && r.core.IsFollowerCurrent(member.ID) {
 			source = member.ID
 		}
 	}
-	if source == raft.None || !r.canContinueFrom(offers[source]) {
+	if source == raft.None || !r.canContinueFrom(offers[source].index) {
 		return false
 	}
 	r.transferCount++
 	r.delegator.transfers = append(r.delegator.transfers, &delegatedTransfer{
 		source: source, term: r.core.GetTerm(), responseTime: r.now, renewalTime: beginning,
-		request: raft.SnapshotResponse{TransferNumber: r.transferCount, Delegation: raft.TransferDelegation{Target: target, Index: offers[source]}},
+		request: raft.SnapshotResponse{TransferNumber: r.transferCount, Delegation: raft.TransferDelegation{Target: target, Index: offers[source].index}},
 	})
-	r.core.ReportSnapshotProgress(target, offers[source], 0)
+	r.core.ReportSnapshotProgress(target, offers[source].index, 0)
 	r.reportEvent(raft.Event{Kind: EventTransferDelegated, Term: r.core.GetTerm(), Peer: source})
 	return true
 }
