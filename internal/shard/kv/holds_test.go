@@ -116,7 +116,7 @@ func TestSnapshotShowsTheHoldsAndBalancesOfItsStart(t *testing.T) {
 			if balance, isInteger := record.GetBalance(); isInteger {
 				unexplained[string(record.Key)] += balance.Held
 			}
-			holds, err := record.ListHolds()
+			holds, err := new(HoldDecoder).ListHolds(&record)
 			for _, hold := range holds {
 				for _, share := range hold.Shares {
 					unexplained[string(share.Key)] -= share.Held

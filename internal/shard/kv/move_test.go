@@ -128,7 +128,7 @@ func newTestMove(t *testing.T) testMove {
 func mapRemainingTimes(t testingT, state *State) map[string]raft.LogTime {
 	times := map[string]raft.LogTime{}
 	checkNoError(t, DecodeSnapshotChunk(slices.Concat(takeSnapshot(state)...), func(record Record) error {
-		holds, err := record.ListHolds()
+		holds, err := new(HoldDecoder).ListHolds(&record)
 		for _, hold := range holds {
 			times[fmt.Sprint(string(hold.ID), hold.Held, hold.Settled, hold.Shares)] = hold.Deadline - state.GetTime()
 		}

@@ -193,7 +193,7 @@ func TestCursorOnACaptureIsNoHoldAndItsRecordIsBounded(t *testing.T) {
 	require.Equal(t, 1, h.shard.CountHolds(), "the cursor")
 	h.shard.ListHolds(hold.Keys[0], 0, 10, func(listed *Hold) { t.Errorf("HOLDS lists %s", listed.ID) })
 	require.NoError(t, DecodeSnapshotChunk(slices.Concat(takeSnapshot(h.shard.State)...), func(record Record) error {
-		holds, err := record.ListHolds()
+		holds, err := new(HoldDecoder).ListHolds(&record)
 		require.Empty(t, holds)
 		return err
 	}))

@@ -106,7 +106,7 @@ func TestEveryRaiseOfALongListOutlastsAPostponement(t *testing.T) {
 			require.Equal(t, ResultNoHold, shard.runCommand(newSettlement(OpCapture, cursor)).Kind)
 			shard.ListHolds(hold.Keys[0], 0, 10, func(listed *Hold) { require.Equal(t, hold.RequestID, listed.ID) })
 			require.NoError(t, DecodeSnapshotChunk(slices.Concat(takeSnapshot(shard.State)...), func(record Record) error {
-				holds, err := record.ListHolds()
+				holds, err := new(HoldDecoder).ListHolds(&record)
 				require.False(t, slices.ContainsFunc(holds, func(listed Hold) bool { return !bytes.Equal(listed.ID, hold.RequestID) }))
 				return err
 			}))

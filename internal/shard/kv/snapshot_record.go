@@ -103,25 +103,6 @@ func (r *Record) GetBalance() (Balance, bool) {
 	return r.stored.decodeBalance()
 }
 
-// ListHolds returns the holds of a RecordHolds, which alias the chunk. A record does not show which balances have
-// ended: a share counts only if the key's Balance has its Generation.
-func (r *Record) ListHolds() ([]Hold, error) {
-	if r.holdCount == 0 {
-		return nil, nil
-	}
-	entries, err := appendHoldEntries(nil, &keyRecord{value: r.stored.value, expiry: r.Time})
-	holds := make([]Hold, 0, len(entries))
-	for index := 0; index < len(entries) && err == nil; index++ {
-		var stored storedPayment
-		stored.id, err = entries[index].id.unpackID(new([uuidTextSize]byte)), stored.decodeHold(r.Key, &entries[index])
-		if !stored.kind.isCursor() {
-			holds = append(holds, Hold{})
-			stored.convertToHold(&holds[len(holds)-1], func(int) bool { return true })
-		}
-	}
-	return holds, err
-}
-
 // readTableRecord reads the keyRecord of one of tableKinds. unread holds the remaining bytes of reader.
 func (r *Record) readTableRecord(reader *wire.Reader, unread []byte) {
 	stored := &r.stored
