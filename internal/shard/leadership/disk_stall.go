@@ -23,12 +23,19 @@ const (
 // waiting for, or 0 if there is none. Such a stall shows in no log write.
 func (p *Policy) ReportSnapshotJob(age time.Duration) { p.snapshotJobDuration = age }
 
+// ReportPageRead reports the age of the oldest read of a file of request IDs, or 0. Commands and the reads behind them wait for it.
+func (p *Policy) ReportPageRead(age time.Duration) { p.pageReadDuration = age }
+
 // isDiskStalled applies writeStallLimit only to the log write of a leader that serves, because its
 // followers commit without that write.
 func (p *Policy) isDiskStalled() bool {
 	writeDuration, snapshotDuration := p.leader.WriteDuration, p.snapshotJobDuration
+	outageLimit := min(diskStallLimit, p.core.GetCurrentTimeout()/takeoverStallDivisor)
+	if p.pageReadDuration >= outageLimit {
+		return true
+	}
 	if !p.leader.CanServe {
-		return max(writeDuration, snapshotDuration) >= min(diskStallLimit, p.core.GetCurrentTimeout()/takeoverStallDivisor)
+		return max(writeDuration, snapshotDuration) >= outageLimit
 	}
 	return p.leader.OperationDuration >= writeStallLimit || snapshotDuration >= diskStallLimit
 }

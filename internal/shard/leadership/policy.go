@@ -70,6 +70,8 @@ type Policy struct {
 
 	// snapshotJobDuration is for how long a follower's snapshot has been waiting for this node's disk.
 	snapshotJobDuration time.Duration
+	// pageReadDuration is the argument of ReportPageRead.
+	pageReadDuration time.Duration
 	stall               commitStall
 	latencies           latencyMonitor
 	loadGuard           loadGuard
@@ -124,7 +126,7 @@ func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
 	}
 	p.now, p.leaderTime, p.leader = now, now.Raw, p.core.GetLeaderView(now)
 	if term := p.core.GetTerm(); term != p.term {
-		p.term, p.snapshotJobDuration, p.latencies = term, 0, newLatencyMonitor(now.Raw)
+		p.term, p.snapshotJobDuration, p.pageReadDuration, p.latencies = term, 0, 0, newLatencyMonitor(now.Raw)
 		p.stall, p.leaseTime = commitStall{}, now.Raw
 		p.inheritLatency()
 		p.balancer.restartChecks()

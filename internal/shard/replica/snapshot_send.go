@@ -143,7 +143,8 @@ func (r *Replica) startTransfers() {
 	if task := r.snapshots.current; task != nil {
 		task.hasAdvanced = false
 	}
-	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.findOldestPageRead(), r.now)))
+	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.now)))
+	r.policy.ReportPageRead(r.now.Sub(min(r.findOldestPageRead(), r.now)))
 }
 
 // advanceSender sends the chunks that the window allows, and reads ahead of it.
