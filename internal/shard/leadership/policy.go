@@ -72,10 +72,10 @@ type Policy struct {
 	snapshotJobDuration time.Duration
 	// pageReadDuration is the argument of ReportPageRead.
 	pageReadDuration time.Duration
-	stall               commitStall
-	latencies           latencyMonitor
-	loadGuard           loadGuard
-	balancer            balancer
+	stall            commitStall
+	latencies        latencyMonitor
+	loadGuard        loadGuard
+	balancer         balancer
 }
 
 // NewPolicy returns the policy for core.
