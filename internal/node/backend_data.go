@@ -35,14 +35,23 @@ func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart)
 }
 
 // ExportSnapshot reads only a file, so the pace of the client affects nothing on the event loop.
-func (b adminBackend) ExportSnapshot(index raft.Index, output io.Writer) error {
-	reader, err := b.node.replica.OpenSnapshot(index)
+func (b adminBackend) ExportSnapshot(request adminapi.ExportRequest, output io.Writer) (err error) {
+	var reader interface {
+		io.Closer
+		GetMetadata() raft.SnapshotMetadata
+		ReadChunk(buffer []byte) ([]byte, error)
+	}
+	if request.OmitsSealedIDs {
+		reader, err = b.node.store.OpenSnapshot(request.Index)
+	} else {
+		reader, err = b.node.replica.OpenSnapshot(request.Index)
+	}
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	var chunk []byte
-	return shardfile.WriteChunks(output, shardfile.Header{Index: index, LogTime: reader.GetMetadata().Time}, func() (_ []byte, err error) {
+	return shardfile.WriteChunks(output, shardfile.Header{Index: request.Index, LogTime: reader.GetMetadata().Time}, func() (_ []byte, err error) {
 		chunk, err = reader.ReadChunk(chunk)
 		return chunk, err
 	})

@@ -43,6 +43,13 @@ type IndexBody struct {
 	Index raft.Index `json:"index"`
 }
 
+// ExportRequest selects the stored snapshot at Index.
+type ExportRequest struct {
+	Index raft.Index `json:"index"`
+	// OmitsSealedIDs leaves out the files of request IDs. The result can be decoded, but not restored.
+	OmitsSealedIDs bool `json:"omits_sealed_ids,omitempty"`
+}
+
 // ObservedReader calls OnRead before each read.
 type ObservedReader struct {
 	Reader io.Reader

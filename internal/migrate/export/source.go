@@ -34,7 +34,7 @@ type snapshotPart struct {
 func NewClusterSource(options backup.Options) Source {
 	return func(ctx context.Context, directory string, concurrency int, consume func(clusterState) error) error {
 		state := clusterState{startTime: time.Now()}
-		options.Client, options.Concurrency = backup.FindNewestDocument(ctx, options.Client), concurrency
+		options.Client, options.Concurrency, options.OmitsSealedIDs = backup.FindNewestDocument(ctx, options.Client), concurrency, true
 		cut, err := backup.TakeCut(ctx, options, directory)
 		if err != nil {
 			return err

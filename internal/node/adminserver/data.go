@@ -22,8 +22,8 @@ type DataBackend interface {
 	GetInventory(ctx context.Context) (replica.Inventory, error)
 	FenceEpoch(ctx context.Context, request replica.FenceRequest) error
 	StartEpoch(ctx context.Context, start adminapi.EpochStart) error
-	// ExportSnapshot writes the stored snapshot at index as a shard file.
-	ExportSnapshot(index raft.Index, output io.Writer) error
+	// ExportSnapshot writes a stored snapshot as a shard file.
+	ExportSnapshot(request adminapi.ExportRequest, output io.Writer) error
 	// ImportSnapshot starts an epoch with the shard file in input.
 	ImportSnapshot(ctx context.Context, start adminapi.EpochStart, input io.Reader) error
 }
@@ -59,10 +59,10 @@ func handleParameters[Parameters any](handle func(http.ResponseWriter, *http.Req
 	}
 }
 
-func (h *handler) exportSnapshot(writer http.ResponseWriter, _ *http.Request, snapshot adminapi.IndexBody) {
+func (h *handler) exportSnapshot(writer http.ResponseWriter, _ *http.Request, snapshot adminapi.ExportRequest) {
 	writer.Header().Set("Content-Type", adminapi.DataContentType)
 	output := &streamWriter{writer: writer}
-	switch err := h.Backend.ExportSnapshot(snapshot.Index, output); {
+	switch err := h.Backend.ExportSnapshot(snapshot, output); {
 	case err == nil:
 	case output.hasWritten:
 		// The client sees data without the last frame.

@@ -55,9 +55,9 @@ func (c *Client) newDataRequest(ctx context.Context, node topology.Node, path st
 	return request, nil
 }
 
-// ExportSnapshot passes the stored snapshot of node at index to consume, as a shard file.
-func (c *Client) ExportSnapshot(ctx context.Context, node topology.Node, index raft.Index, consume func(io.Reader) error) error {
-	return c.sendStream(ctx, node, adminapi.ExportPath, adminapi.IndexBody{Index: index}, nil, exportIdleTimeout, consume)
+// ExportSnapshot passes a stored snapshot of node to consume, as a shard file.
+func (c *Client) ExportSnapshot(ctx context.Context, node topology.Node, request adminapi.ExportRequest, consume func(io.Reader) error) error {
+	return c.sendStream(ctx, node, adminapi.ExportPath, request, nil, exportIdleTimeout, consume)
 }
 
 // GetInventory returns what node holds.

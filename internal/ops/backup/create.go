@@ -26,6 +26,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Concurrency is the number of shards whose data is copied at a time.
 	Concurrency int
+	// OmitsSealedIDs makes TakeCut copy less. Its files then serve only Cut.ConsumeCopy.
+	OmitsSealedIDs bool
 	// OnShardCopied, if not nil, is called concurrently, once for each shard.
 	OnShardCopied func()
 }

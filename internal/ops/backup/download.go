@@ -161,7 +161,9 @@ func (d *shardDownload) copyFromSource(ctx context.Context, source topology.Node
 		return summary, err
 	}
 	defer file.Close()
-	err = d.Client.ExportSnapshot(ctx, source, index, func(input io.Reader) (err error) {
+	// A shard without timestamps has sealed no IDs, and may have members that refuse the field.
+	request := adminapi.ExportRequest{Index: index, OmitsSealedIDs: d.OmitsSealedIDs && !d.lacksTimestamps}
+	err = d.Client.ExportSnapshot(ctx, source, request, func(input io.Reader) (err error) {
 		checker := recordChecker{usesSlotTable: true}
 		if initialCount := d.Client.GetCluster().GetInitialShardCount(); d.shard < initialCount {
 			checker.slots = slot.NewEvenMap(initialCount).GetSlots(d.shard)
