@@ -33,9 +33,12 @@ func (n *node) suspendGrantsUnderLag(endTime, lag time.Duration) {
 
 // processReplica precedes the clients' work of an iteration.
 func (n *node) processReplica() time.Duration {
-	if !n.loop.IsLagging() {
+	if n.loop.GetStallDuration() < slowIterationDuration {
 		return n.replica.Process()
 	}
+	// A wait that a pause has interrupted returns no events. The leader's late heartbeat would request a long promise
+	// before it has read the reports for which it hands over (journal/bugs/pausing-leader-lengthens-promise.md).
+	n.loop.PollPeers()
 	n.replica.FlushBatch()
 	defer n.loop.FlushPeers()
 	return n.replica.Process()
@@ -47,7 +50,9 @@ func (n *node) finishSlowIteration(sleep time.Duration) time.Duration {
 	if lag < slowIterationDuration {
 		return sleep
 	}
-	n.replica.RecordStall(lag)
+	if previousLag := n.lagState.previousLag; min(previousLag, lag-previousLag) >= slowIterationDuration {
+		n.replica.RecordStall(lag) // A single slow iteration is common on a busy host, and must not keep a slow leader.
+	}
 	for deadline := time.Now().Add(min(lag/syncWaitDivisor, maxSyncWait)); n.fatalErr == nil; time.Sleep(syncPollInterval) {
 		n.executor.PollWrites()
 		n.loop.PollPeers()
