@@ -13,7 +13,10 @@ import (
 
 // startDetours lets the client reach a leader through the gateway of another machine while the direct path is down.
 func (c *Client) startDetours() {
-	table := detour.NewTable(c.ctx, detour.Options{DialDirect: c.dialDirect, GetCredentials: c.options.GetCredentials, Logger: slog.New(slog.DiscardHandler)})
+	table := detour.NewTable(c.ctx, detour.Options{
+		DialDirect: c.dialDirect, GetCredentials: c.options.GetCredentials, Logger: slog.New(slog.DiscardHandler),
+		ListSeeds: func() []string { return c.options.Addresses },
+	})
 	c.paths = detour.RouterPaths[*request]{Table: table, ListGateways: c.links.listAddresses}
 }
 

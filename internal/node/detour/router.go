@@ -10,7 +10,7 @@ import (
 
 // followerDelay is the silence from which a follower gets a detour. Requests rarely need one, and after a cut its
 // tunnels and handshakes would compete with those to the leaders.
-const followerDelay = 2 * time.Second
+const followerDelay = 5 * time.Second
 
 var errPathChanged = errors.New("another path to the node has been found")
 
@@ -29,6 +29,7 @@ type RouterPaths[P any] struct {
 
 // CheckRouter must run every routing.MonitorInterval.
 func (p RouterPaths[P]) CheckRouter(router *routing.Router[P]) {
+	router.SetDetour(p.Table.GetRelay(router.GetLeader()) != "")
 	router.VisitConnections(func(route *routing.Connection[P]) {
 		address, gateway := route.GetAddress(), route.GetGatewayAddress()
 		relay, isSilent := p.Table.GetRelay(address), route.IsUnresponsive()

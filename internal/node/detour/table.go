@@ -34,7 +34,7 @@ const (
 	checkInterval = 500 * time.Millisecond
 	// The delay after a search that has found no relay to a host doubles from checkInterval up to maxSearchDelay.
 	maxSearchDelay = 8 * time.Second
-	// maxGatewayCount bounds the known gateways that one search tries.
+	// maxGatewayCount bounds the known gateways, and the seeds, that one search tries.
 	maxGatewayCount = 4
 	// returnInterval separates the returns of two addresses to their direct paths, each of which replaces connections.
 	returnInterval = 100 * time.Millisecond
@@ -46,7 +46,10 @@ type Options struct {
 	DialDirect respconn.DialFunc
 	// GetCredentials is nil unless the cluster is secured.
 	GetCredentials credentials.Source
-	Logger         *slog.Logger
+	// ListSeeds, unless nil, returns nodes of further machines for a search that follows a failed one. It may block.
+	// The slot map of a node that is cut off from its leader keeps omitting the members that were down at the time.
+	ListSeeds func() []string
+	Logger    *slog.Logger
 }
 
 // Table holds the relay of each address that has no direct path. It is safe for concurrent use.
@@ -204,6 +207,11 @@ func (t *Table) findRelay(ctx context.Context, address string, candidates Candid
 	defer search.mutex.Unlock()
 	if time.Now().Before(search.nextTime) {
 		return ""
+	}
+	if search.delay > 0 && t.options.ListSeeds != nil {
+		seeds := slices.DeleteFunc(slices.Clone(t.options.ListSeeds()), func(seed string) bool { return slices.Contains(candidates.Nodes, seed) })
+		rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+		candidates.Nodes = slices.Concat(candidates.Nodes, seeds[:min(len(seeds), maxGatewayCount)])
 	}
 	searchContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

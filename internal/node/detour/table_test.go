@@ -97,6 +97,14 @@ func TestAddressUsesARelayOnlyWhileItsDirectPathIsDown(t *testing.T) {
 	})
 }
 
+func TestSearchTriesTheSeedsIfNoListedMemberCanRelay(t *testing.T) {
+	network := &fakeNetwork{isCut: true, relays: map[string]bool{"unlisted:9": true}}
+	runWithTable(t, network, func(table *Table, checkFor func(string, time.Duration) string) {
+		table.options.ListSeeds = func() []string { return []string{leader, "near:1", "unlisted:1"} }
+		require.Equal(t, "unlisted:9", checkFor(leader, 3*time.Second))
+	})
+}
+
 func TestAddressesReturnToTheDirectPathOneAtATime(t *testing.T) {
 	network := &fakeNetwork{isCut: true, relays: map[string]bool{"third:9": true}}
 	runWithTable(t, network, func(table *Table, checkFor func(string, time.Duration) string) {

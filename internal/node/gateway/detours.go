@@ -27,10 +27,22 @@ type paths struct {
 
 func newPaths(ctx context.Context, options *Options) *paths {
 	p := &paths{cuts: new(detour.Cuts)}
-	p.detours = detour.NewTable(ctx, detour.Options{DialDirect: p.cuts.DialAddress, GetCredentials: options.GetCredentials, Logger: options.Logger})
+	p.detours = detour.NewTable(ctx, detour.Options{
+		DialDirect: p.cuts.DialAddress, GetCredentials: options.GetCredentials, ListSeeds: options.listRelaySeeds, Logger: options.Logger,
+	})
 	p.relay = &detour.Relay{DialDirect: p.cuts.DialAddress, LoadCluster: options.LoadCluster, MaxTunnelCount: int64(server.LimitRelayedConnections(DefaultMaxConnections) / tunnelDivisor)}
 	p.relayContext, p.stopRelaying = context.WithCancel(ctx)
 	return p
+}
+
+// listRelaySeeds returns none if they cannot be loaded, because a search then still has the shard's members.
+func (o *Options) listRelaySeeds() (seeds []string) {
+	if o.LoadCluster == nil {
+		seeds, _ = o.ListSeeds()
+	} else if cluster, err := o.LoadCluster(); err == nil {
+		seeds = cluster.ListSeedAddresses(0)
+	}
+	return seeds
 }
 
 // CheckTunnels implements server.TunnelBackend.

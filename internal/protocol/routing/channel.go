@@ -291,7 +291,7 @@ func (c *Channel[P]) checkReads() {
 
 // checkTimeouts runs every MonitorInterval.
 func (c *Channel[P]) checkTimeouts() {
-	minInterval := c.meter.computeCheckInterval()
+	minInterval := max(c.meter.computeCheckInterval(), c.router.links.detourInterval)
 	c.detector.setMinInterval(minInterval)
 	c.router.fallback.detector.setMinInterval(minInterval)
 	if c.probeAge += MonitorInterval; c.isProbing && c.probeAge >= linkTimeout {

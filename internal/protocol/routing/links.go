@@ -72,6 +72,8 @@ func ParseGatewayAddress(fields map[string]string, nodeAddress string) (address 
 type routerLinks[P any] struct {
 	host    LinkHost[P] // may be nil
 	channel *Channel[P] // may be nil
+	// detourInterval is 0, or detourCheckInterval while the leader is reached through a relay.
+	detourInterval time.Duration
 	// resultCount is the number of reads and writes that channels have ended.
 	resultCount int
 	channelSchedule
@@ -100,6 +102,7 @@ func (r *Router[P]) checkChannel() {
 		l.channel.checkTimeouts()
 	} else if c := r.selectGateway(&l.channelSchedule, &r.reads); c != nil {
 		l.channel = &Channel[P]{router: r, connection: c, detector: newOverdueDetector(), meter: r.linkMeters.findMeter(c.gateway.address)}
+		l.channel.detector.setMinInterval(max(minCheckInterval, r.links.detourInterval))
 		l.channel.lease.Suspension = r.suspension
 		l.channel.timer, l.channel.socket = r.host.NewTimer(l.channel.checkReads), l.host.OpenChannel(l.channel)
 	}

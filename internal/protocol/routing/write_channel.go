@@ -148,7 +148,7 @@ func (c *WriteChannel[P]) sendFrame(number uint32, deadline time.Duration, user 
 func (c *WriteChannel[P]) HandleReply(frame *readlink.Reply, _ time.Duration, reply *resp.Reply) (request Request[P], hasResult bool) {
 	isAnswered := frame.Status == readlink.StatusAnswered
 	if c.meter.replyCount.Add(1); frame.Number == readlink.ProbeNumber && c.isProbing {
-		c.isProbing, c.isUsable = false, isAnswered && c.age < minChannelSilence
+		c.isProbing, c.isUsable = false, isAnswered && c.age < c.router.getMinChannelSilence()
 	}
 	index := int((frame.Number - uint32(c.removedCount)) % readlink.ProbeNumber)
 	if frame.Number == readlink.ProbeNumber || index >= c.inFlight.GetLength() || c.inFlight.PeekAt(index).isAnswered {
@@ -204,7 +204,7 @@ func (c *WriteChannel[P]) checkTimeouts() {
 
 // computeMaxSilence adds one monitor interval to the measured part, because ages are rounded up.
 func (c *WriteChannel[P]) computeMaxSilence() time.Duration {
-	silence := minChannelSilence << min(c.router.writeLinks.timeoutCount, maxChannelDelayShift)
+	silence := c.router.getMinChannelSilence() << min(c.router.writeLinks.timeoutCount, maxChannelDelayShift)
 	return min(max(silence, writeLatencyFactor*c.meter.getWriteLatency()+MonitorInterval), ReadTimeout)
 }
 
