@@ -35,8 +35,28 @@ All tunnels to a relay are now streams of one HTTP/2 connection, and addresses r
 | 7 | None, 2.2 s | 17, 33 | None, 0.3 s |
 | 12; requests already failed before the cut | 24%, 5.4 s | 3,310, 3,605 | None, 2.5 s |
 
-**At peak, the first seconds of a cut therefore still miss 2 s.** The four gateways took 2 to 3 s to move 240 to 300 addresses, of which about 110 are leaders and links.
+At peak, the first seconds of a cut therefore still missed 2 s. The four gateways took 2 to 3 s to move 240 to 300 addresses, of which about 110 are leaders and links.
 By reading, every loop repeats its handshakes with each of them, while the far leaders' reads load the replicas. Machines on one loopback address also share no search.
-Untried: no detours to followers, and moving a machine's links and all its addresses at the first finding.
 
-Plain writes in flight at the cut end `UNCERTAIN`, and so do those in a tunnel whose relay restarts. The Go client takes no detour.
+### Keeping the links
+
+**Wrong guess: finding the detours takes those seconds.** All leaders had one after 0.5 s, and the latency kept rising for three more.
+By reading, a link through the loaded relay missed its 20 ms, and so did the probes that would have restored it. Requests then went to the nodes through the same relay, unbatched, or to replicas. Write channels backed off for seconds.
+
+A router whose leader has a detour now checks every 150 ms, gives its write channel 600 ms, and forgets the failures of the former path. 64 x 5 nodes at peak, with TLS, on 24 CPUs:
+
+| Build | Steal | Slowest debit of each run, s |
+|---|---|---|
+| Before | 1.4, 0.6 | 1.5, 3.6 |
+| Followers get a detour only after 2 s | 0.2, 0, 7.1, 5.5 | 2.8, 3.2, 5.2, 1.6 |
+| After 5 s, and the longer intervals | 6.2, 5.8 | **1.44, 1.45**; no request failed, and the debit p99 was below 0.1 s from the third second |
+
+Two runs do not exclude the collapse, which two of six earlier runs also escaped. The last two changes were not measured apart. Reads leave a failed leader behind a cut after 450 ms instead of 30.
+
+### The Go client
+
+It shares `detour.RouterPaths` with the gateway. Sending its payments to a gateway as a plain client would have left its other writes failing, and needed a second order of writes. Its user must be allowed `CLIENT TUNNEL`, so one with rules takes no detour. It was not measured under load.
+
+In one of 1,000 simulated clusters, a gateway found no relay for 20 s. By reading, the only possible one had been down when the gateway started, and the slot map of its cut-off node kept omitting it. A search that follows a failed one now also tries the seeds.
+
+Plain writes in flight at the cut end `UNCERTAIN`, and so do those in a tunnel whose relay restarts.

@@ -50,4 +50,6 @@ The same load on loopback, with a pause of 600 ms. Cells give the slowest reques
 
 At a load average of 180, the reads of a paused machine took 70 to 88 ms against 59 to 64, presumably because all round trips were long.
 
-A write that the service declines still ends its channel and goes to the node, whose admission is then the limit.
+A write that the service declines still ends its channel and goes to the node, whose admission is then the limit. It has no budget: without a permit the node is the only path, and a full queue holds 1 MiB of writes, which a node takes in entries twice as large. That is reasoning, and was not measured.
+
+At ten times the peak, one run with a steal of 1.5 answered 1.56 million requests a second, with a debit p50 of 37 ms and a p99 of 125 ms; the target is 20. The gateways used 10.9 of the 16.6 busy CPUs, and seven were idle, so the limit is [their loops](gateway-scheduling.md).
