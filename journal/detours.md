@@ -55,7 +55,7 @@ Two runs do not exclude the collapse, which two of six earlier runs also escaped
 
 ### The Go client
 
-It shares `detour.RouterPaths` with the gateway. Sending its payments to a gateway as a plain client would have left its other writes failing, and needed a second order of writes. Its user must be allowed `CLIENT TUNNEL`, so one with rules takes no detour. It was not measured under load.
+It shares `detour.RouterPaths` with the gateway. Sending its payments to a gateway as a plain client would have left its other writes failing, and needed a second order of writes. Its user must be allowed `CLIENT TUNNEL`, so one with rules takes no detour. It was not measured under load. With 2,000 clients and a paused leader, 1.03% of the debits failed 10 s later in one run on a busy host, so checks that reach their address now back off. None failed in the next run, at the same load average.
 
 In one of 1,000 simulated clusters, a gateway found no relay for 20 s. By reading, the only possible one had been down when the gateway started, and the slot map of its cut-off node kept omitting it. A search that follows a failed one now also tries the seeds.
 

@@ -32,6 +32,8 @@ const (
 	dialTimeout = time.Second
 	// checkInterval separates the checks of one address.
 	checkInterval = 500 * time.Millisecond
+	// It grows by checkDelayFactor, up to maxCheckDelay, with each check that reaches a silent address.
+	checkDelayFactor, maxCheckDelay = 4, 4 * time.Second
 	// The delay after a search that has found no relay to a host doubles from checkInterval up to maxSearchDelay.
 	maxSearchDelay = 8 * time.Second
 	// maxGatewayCount bounds the known gateways, and the seeds, that one search tries.
@@ -63,9 +65,10 @@ type Table struct {
 	relays atomic.Pointer[map[string]string]
 
 	mutex sync.Mutex // guards the following fields, and the replacement of relays
-	// checks are running, or have ended within checkInterval.
-	checks map[check]bool
-	hosts  map[string]*hostSearch
+	// checks are running, or await the end of their delay.
+	checks   map[check]bool
+	hosts    map[string]*hostSearch
+	backOffs map[string]backOff
 	// returnTimes holds when each address last returned to its direct path.
 	returnTimes    map[string]time.Time
 	nextReturnTime time.Time
@@ -73,6 +76,11 @@ type Table struct {
 
 // Candidates lead to relays. Nodes are asked for their gateways only if none of Gateways has answered.
 type Candidates struct{ Gateways, Nodes []string }
+
+type backOff struct {
+	delay   time.Duration
+	endTime time.Time
+}
 
 type check struct {
 	address    string
@@ -89,7 +97,7 @@ type hostSearch struct {
 
 // NewTable returns a Table without relays, whose checks end with ctx.
 func NewTable(ctx context.Context, options Options) *Table {
-	t := &Table{ctx: ctx, options: options, checks: map[check]bool{}, hosts: map[string]*hostSearch{}, returnTimes: map[string]time.Time{}}
+	t := &Table{ctx: ctx, options: options, checks: map[check]bool{}, hosts: map[string]*hostSearch{}, backOffs: map[string]backOff{}, returnTimes: map[string]time.Time{}}
 	t.transport, t.canRelay = t.newTransport(), t.testRelay
 	context.AfterFunc(ctx, t.transport.CloseIdleConnections)
 	t.relays.Store(&map[string]string{})
@@ -114,16 +122,33 @@ func (t *Table) CheckAddress(address string, listCandidates func() Candidates) {
 		candidates = listCandidates()
 	}
 	go func() {
-		t.runCheck(key, candidates)
-		clock.SleepUntilDone(t.ctx, checkInterval)
+		isReachable := t.runCheck(key, candidates)
+		clock.SleepUntilDone(t.ctx, t.computeCheckDelay(key, isReachable))
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.checks, key)
 	}()
 }
 
+// computeCheckDelay backs off while an address is silent and reachable. The dials of thousands of clients would otherwise
+// fill the listen queue of a paused node, and add to the load of a slow one.
+func (t *Table) computeCheckDelay(key check, isReachable bool) time.Duration {
+	if !key.needsRelay {
+		return checkInterval
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	last := t.backOffs[key.address]
+	if !isReachable || time.Since(last.endTime) > maxCheckDelay {
+		last.delay = 0
+	}
+	delay := min(max(checkDelayFactor*last.delay, checkInterval), maxCheckDelay)
+	t.backOffs[key.address] = backOff{delay, time.Now().Add(delay)}
+	return delay
+}
+
 // runCheck relies on the kernel, which accepts or refuses a connection also for a process that is paused or dead.
-func (t *Table) runCheck(key check, candidates Candidates) {
+func (t *Table) runCheck(key check, candidates Candidates) (hasDirectPath bool) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	var isReachable atomic.Bool
@@ -151,6 +176,7 @@ func (t *Table) runCheck(key check, candidates Candidates) {
 	} else if !isReachable.Load() && relay != "" && !t.hasReturnedSince(key.address, startTime) {
 		t.setRelay(key.address, relay)
 	}
+	return isReachable.Load()
 }
 
 func (t *Table) admitReturn(address string) bool {

@@ -105,6 +105,17 @@ func TestSearchTriesTheSeedsIfNoListedMemberCanRelay(t *testing.T) {
 	})
 }
 
+func TestChecksOfASilentButReachableNodeBackOff(t *testing.T) {
+	network := &fakeNetwork{relays: map[string]bool{"third:9": true}}
+	runWithTable(t, network, func(_ *Table, checkFor func(string, time.Duration) string) {
+		require.Empty(t, checkFor(leader, 20*time.Second))
+		dialCount := -network.lostSYNCount
+		require.LessOrEqual(t, dialCount, 7)
+		network.update(func() { network.isCut = true })
+		require.Equal(t, "third:9", checkFor(leader, maxCheckDelay+minDirectWait))
+	})
+}
+
 func TestAddressesReturnToTheDirectPathOneAtATime(t *testing.T) {
 	network := &fakeNetwork{isCut: true, relays: map[string]bool{"third:9": true}}
 	runWithTable(t, network, func(table *Table, checkFor func(string, time.Duration) string) {
