@@ -74,8 +74,11 @@ def measure_replacement(machines: Machines) -> None:
     bench = [PROGRAM_DIRECTORY / "leasekv", "bench", f"--address={address}", "--json", "--allow-failures", "--warm-up=0s", *arguments.flags.split()]
     subprocess.run([*bench, "--duration=1s"], stdout=subprocess.DEVNULL, check=True)
     sizes = [member["status"]["replica"]["memory_bytes"] for shard in machines.get_status()["shards"] for member in shard["members"] if member["machine"] == LOST_MACHINE]
-    load = machines.start_process([*bench, "--duration=0", "--driver=client", "--read-timeout=2s", "--write-timeout=2s"], stdout=subprocess.PIPE)
-    time.sleep(10)
+    with (machines.directory / "load.log").open("wb") as log:
+        load = machines.start_process([*bench, "--duration=0", "--driver=client", "--read-timeout=2s", "--write-timeout=2s"], stdout=subprocess.PIPE, stderr=log)
+    while not machines.has_logged("reads/s") and load.poll() is None:
+        time.sleep(0.1)
+    time.sleep(5)
 
     if arguments.cgroup:
         machines.take_memory()

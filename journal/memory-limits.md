@@ -14,7 +14,7 @@ One run each. No run had a real cgroup limit or the kernel's killer: cgroup file
 | Divide the machine's memory among its nodes at the start | Rejected: ignores other processes, heaps and uneven shards, and a lone `node` does not know the divisor |
 | The supervisor reads for all nodes | Rejected: a lone `node` needs its own code anyway. A reading took about 0.12 ms, and is due every 10 s when memory is ample |
 | Only the leader checks its machine | Rejected: a machine may hold only followers. A follower sets one bit in its append response |
-| Refuse only if a majority is low | Rejected: the minority would be killed in a loop. The cost is that one full machine stops the growth of all its shards |
+| Refuse only if a majority is low | Rejected: the minority would be killed in a loop. The cost is that one full machine stops the growth of all its shards, so it was [chosen later](bugs/one-low-machine-stops-debits.md) |
 | Send a low minority no entries | [Built and rejected](bugs/one-low-machine-stops-debits.md): the data outgrows that minority, and the shard loses its fault tolerance |
 | Refuse as soon as the reserve is touched | Rejected: a catch-up, or another process, would stop debits that add nothing, because IDs expire as fast as they arrive |
 | Reserve half of the memory for received snapshots | Rejected for many nodes: the reserve holds one second copy, and nodes take turns |

@@ -1,10 +1,23 @@
 # One machine that is low on memory stops the debits of all its shards
 
-**Open. Found by** a model reviewer of the guide. If another process takes the memory of one machine of five, every shard with a node there answers `OOM` until an operator acts, although a minority may fail.
+**Found by** a model reviewer of the guide. If another process takes the memory of one machine of five, every shard with a node there answered `OOM` until an operator acted, although a minority may fail.
 
-**Cause.** A leader refuses growth while any follower reports that it is out of memory ([memory-limits.md](../memory-limits.md)).
+**Cause.** A leader refused growth while any follower reported that it was out of memory ([memory-limits.md](../memory-limits.md)).
 
-## A fix that failed
+**Fix.** A low minority counts as failed, and [self-healing](../self-healing.md) moves its nodes. The sections below rejected that, because further crashes can then stop a shard. But the refusal was a certain outage, and that one needs more failures.
+Unlike both prototypes, a low follower keeps following on its reserve, and gets no entries only from the level critical, so it can usually still complete a quorum.
+
+The first version refused growth whenever the responding majority needed a low node. The loss of a zone beside one low machine would then have stopped all debits, so only a critical shortage does that now.
+A leader also reaches the limit two heartbeats before followers with the same memory report it, so it waits that long before it hands over.
+
+One machine of six ran in a memory cgroup of 1 GiB, in which another process took all but 100 MiB, beside 4,000 debits/s on 4 shards (`benchmarks/self_healing.py --cgroup`; one run each, on a busy host):
+
+| Release | Failed debits | The machine's nodes | Processes that the kernel killed |
+|---|---|---|---|
+| 0.5.0 | 328,637 of 397,656: all, from about 10 s after the shortage began | Stayed | 0 |
+| With the fix | 0 of 201,638; the slowest took 244 ms | Moved after 41 s, with `replace_after` 30 s | 0 |
+
+## A fix that was rejected first
 
 In a prototype, a leader sent neither entries nor snapshots to such a follower while a caught-up majority had memory, and a low leader handed over. In variant B, that began only if the leader had twice the memory that it requires.
 
@@ -40,4 +53,4 @@ This was emulated without a prototype: in the replicas' unit fixture, a follower
 So once the log is compacted, a minority's crash stops reads and deletions too, until the leak ends. Today that leak only stops growth. Refusing again before the compaction would merely postpone the refusal by the size of the log.
 Debits would also still stop while a leak is between low and critical.
 
-**Test.** `TestKnownIssueLowMemoryOfAMinorityStopsGrowth`.
+**Test.** `TestMinorityThatIsLowOnMemoryCountsAsFailed`, and the cluster simulator's scenario of this name.
