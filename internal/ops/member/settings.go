@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -35,6 +36,11 @@ func ChangeSettings(ctx context.Context, store *adminclient.DocumentStore, setti
 	if err := options.validate(); err != nil {
 		return err
 	}
+	if _, isChanged := settings[topology.ReplaceAfterKey]; isChanged {
+		if err := checkSilentMachinesAreUpgraded(store.GetClient().GetClusterStatus(ctx)); err != nil {
+			return err
+		}
+	}
 	running := fetchMachineSettings(ctx, store.GetClient())
 	var id uint64
 	err := store.UpdateDocument(ctx, func(document *configuration.Document) error {
@@ -51,6 +57,19 @@ func ChangeSettings(ctx context.Context, store *adminclient.DocumentStore, setti
 		return err
 	}
 	return reconciler.FollowPlan(ctx, store, id, options.OnProgress)
+}
+
+// checkSilentMachinesAreUpgraded protects a machine of release 0.5.0 that is down. It would not start with a document that has replace_after.
+func checkSilentMachinesAreUpgraded(status adminclient.ClusterStatus) error {
+	for _, shard := range status.Shards {
+		isUpgraded := shard.IsStarting || slices.ContainsFunc(shard.Members, func(member adminclient.MemberStatus) bool {
+			return member.Status != nil && member.Status.Replica.FeatureVersion >= raft.FeatureVersionSelfHealing
+		})
+		if index := slices.IndexFunc(shard.Members, func(member adminclient.MemberStatus) bool { return member.Status == nil }); index >= 0 && !isUpgraded {
+			return fmt.Errorf("machine %s does not respond, and may run a release without the setting %s: upgrade or replace it first", shard.Members[index].Machine, topology.ReplaceAfterKey)
+		}
+	}
+	return nil
 }
 
 // fetchMachineSettings returns the settings in effect on each responding machine. After an edit of its file, its nodes may differ.

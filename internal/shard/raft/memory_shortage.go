@@ -4,6 +4,9 @@ package raft
 // it can still complete a quorum, until its shortage is critical. Then the leader withholds entries and snapshots from it,
 // unless the majority needs it: the leader's caller then stops the growth instead. No safety rule depends on this.
 
+// FeatureVersionSelfHealing means that every member reports a critical shortage of memory, and that its machine knows replace_after.
+const FeatureVersionSelfHealing = FeatureVersionCuts
+
 // memoryShortage is that of this node, or what a follower has last reported.
 type memoryShortage struct {
 	isOutOfMemory, isCritical bool
@@ -11,7 +14,7 @@ type memoryShortage struct {
 
 // recordMemoryShortage withholds entries at once from a release that reports no critical shortage.
 func (p *progress) recordMemoryShortage(response *AppendResponse) {
-	p.shortage = memoryShortage{response.IsOutOfMemory, response.IsMemoryCritical || response.IsOutOfMemory && response.FeatureVersion < FeatureVersionCuts}
+	p.shortage = memoryShortage{response.IsOutOfMemory, response.IsMemoryCritical || response.IsOutOfMemory && response.FeatureVersion < FeatureVersionSelfHealing}
 }
 
 // SetMemoryShortage takes what this node reports in an AppendResponse.
