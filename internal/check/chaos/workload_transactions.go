@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // Each transaction has the effect and the result of one command, so the history needs no model of its own for them.
@@ -43,12 +45,17 @@ func (w *workload) sendOperation(ctx context.Context, operation *history.Operati
 
 // executeTransaction returns the reply to the first of commands.
 func executeTransaction(ctx context.Context, connection *respconn.Conn, commands ...[]string) (resp.Reply, error) {
+	isRefused := false
 	for _, command := range append([][]string{{"MULTI"}}, commands...) {
-		if _, err := connection.Execute(ctx, command...); err != nil {
+		reply, err := connection.Execute(ctx, command...)
+		if err != nil {
 			return resp.Reply{}, errors.Join(client.ErrNotExecuted, err)
 		}
+		isRefused = isRefused || reply.Kind == resp.KindError && routing.ClassifyError(reply.Bytes) == routing.Refused
 	}
 	switch reply, err := connection.Execute(ctx, "EXEC"); {
+	case err == nil && isRefused && bytes.HasPrefix(reply.Bytes, []byte("EXECABORT ")):
+		return resp.Reply{}, errors.Join(client.ErrNotExecuted, errors.New("a queued command was refused"))
 	case err != nil || reply.Kind == resp.KindError:
 		return reply, err
 	case reply.Kind == resp.KindNull:

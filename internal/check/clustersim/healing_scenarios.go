@@ -98,6 +98,17 @@ func loseDestinationOfRepair(r *run) {
 	r.waitForDocument("the lost machines have no nodes", func(document *configuration.Document) bool { return len(r.listLostNodes(document)) == 0 })
 }
 
+// abandonUnreachableDestination has a first spare that reports to the group, but is cut off from the leader of the shard.
+func abandonUnreachableDestination(r *run) {
+	layout, spare := r.requireDocument().Shards[0].Layout, r.joinSpareMachine("")
+	defer spare.CutLink(r.findMachine(layout.FindNode(layout.PreferredLeader).Machine).Machine)()
+	r.replaceableNames = []string{spare.Name}
+	r.loseMachine(r.machines[2], "machine-dies")
+	r.waitUntil("a repair has begun", func() bool { return r.repairCount > 0 })
+	r.joinSpareMachine("")
+	r.waitForDocument("the lost machine has no nodes", func(document *configuration.Document) bool { return len(r.listLostNodes(document)) == 0 })
+}
+
 // repairLowMemory expects that writes which add data succeed before the repair, also in the shard that the machine leads.
 func repairLowMemory(r *run) {
 	r.loseMachine(r.machines[0], "memory-stays-low")

@@ -32,6 +32,8 @@ const (
 type losses struct {
 	// restoreFunctions ends the loss of each machine that has one.
 	restoreFunctions map[*machine]func()
+	// unplugFunctions heals the links of each machine that is cut off from all others.
+	unplugFunctions map[*machine][]func()
 	// replaceableNames holds the machines whose nodes self-healing may replace.
 	replaceableNames []string
 	repairCount      int
@@ -68,7 +70,13 @@ func (r *run) listLosses(m *machine) []action {
 	return []action{
 		newLoss("machine-dies", 4, func() func() { return r.keepPoweredOff(m) }),
 		newLoss("machine-unplugged", 1, func() func() {
-			return r.cutMachines([]*simkernel.Machine{m.Machine}, append(r.listHosts(), r.operator))
+			r.unplugFunctions[m] = []func(){r.cutMachines([]*simkernel.Machine{m.Machine}, append(r.listHosts(), r.operator))}
+			return func() {
+				for _, heal := range r.unplugFunctions[m] {
+					heal()
+				}
+				delete(r.unplugFunctions, m)
+			}
 		}),
 		newLoss("disk-stays-full", 1, func() func() {
 			m.fillCount++
@@ -121,6 +129,11 @@ func (r *run) cutMachines(first, second []*simkernel.Machine) (heal func()) {
 // joinSpareMachine starts a new machine. Under faults, the command may fail.
 func (r *run) joinSpareMachine(zone string) (spare *machine) {
 	spare = r.addMachine()
+	for _, m := range r.machines {
+		if r.unplugFunctions[m] != nil {
+			r.unplugFunctions[m] = append(r.unplugFunctions[m], m.CutLink(spare.Machine))
+		}
+	}
 	if spare.isSpare, spare.zone, spare.runsPreviousRelease = true, zone, false; r.settings.UsesTLS {
 		r.requireCommand("certs", "--config", clusterFile, spare.Name+"="+spare.Address.String())
 	}

@@ -65,6 +65,7 @@ func runSeed(seed uint64, focus []string, program func(), isTraced bool) sim.Res
 	r := &run{seed: seed, program: program, isTraced: isTraced, random: generator{rand.New(rand.NewPCG(seed, 1))}, events: make(chan *simkernel.Process)}
 	r.settings, r.result.Paths = drawSettings(r.random, focus), map[sim.Path]int{}
 	r.focus, r.weightFactors, r.restoreFunctions = focus, map[string]int{}, map[*machine]func(){}
+	r.unplugFunctions = map[*machine][]func(){}
 	r.kernel = simkernel.NewKernel(simkernel.Options{
 		Seed: seed, Program: program, LinkLatency: r.settings.LinkLatency, DiskLatency: r.settings.DiskLatency, OnOutput: r.handleOutput, OnExit: r.checkExit,
 	})

@@ -15,6 +15,7 @@ var scenarios = map[string]scenario{
 	"healing-repairs-starting-shard":    newHealingScenario(3, 1, 3, 0, repairStartingShard),
 	"starting-shard-blocks-member-move": newHealingScenario(3, 1, 3, 0, moveMachineOfStartingShard),
 	"healing-loses-its-destination":     newHealingScenario(5, 2, 5, 0, loseDestinationOfRepair),
+	"healing-waits-for-cut-off-learner": newHealingScenario(3, 1, 3, 0, abandonUnreachableDestination),
 	"healing-waits-for-room":            newHealingScenario(3, 1, 3, 0, waitForRoom),
 	"one-low-machine-stops-debits":      newHealingScenario(4, 2, 3, 0, repairLowMemory),
 	"low-majority-refuses-growth":       newHealingScenario(3, 1, 3, 0, refuseGrowthOfLowMajority),

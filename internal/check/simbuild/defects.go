@@ -21,6 +21,7 @@ var plantedDefects = map[string]patch{
 	"new-directory-counted-without-sync":   {"internal/sys/vfs/os.go", `func createDirectory\(.*\{`, "$0 if PLANTED { return os.MkdirAll(path, 0o700) };"},
 	"starting-shard-blocks-member-move":    {"internal/ops/member/starting_shards.go", `plan != nil`, "!PLANTED && $0"},
 	"one-low-machine-stops-debits":         {"internal/shard/raft/memory_shortage.go", `\} else if (!l\.isMajority\()`, "} else if PLANTED || $1"},
+	"healing-waits-for-cut-off-learner":    {"internal/ops/healer/observation.go", `case (member\.IsLearner)`, "case !PLANTED && $1"},
 	// Each of these removes one rule of self-healing.
 	"healing-across-partition":       {"internal/ops/healer/decision.go", `2\*respondingCount <= totalCount`, "!PLANTED && $0"},
 	"healing-of-whole-zone":          {"internal/ops/healer/decision.go", `!isZoneLive\[node\.Zone\]`, "!PLANTED && $0"},

@@ -31,6 +31,7 @@ var detections = map[string]struct {
 	"new-directory-counted-without-sync":   {[]string{"power-loss-of-several"}, []sim.Check{sim.CheckLiveness, sim.CheckDurability}},
 	"starting-shard-blocks-member-move":    {[]string{"starting-shard-blocks-member-move"}, []sim.Check{sim.CheckLiveness}},
 	"one-low-machine-stops-debits":         {[]string{"one-low-machine-stops-debits"}, []sim.Check{sim.CheckLiveness, sim.CheckConnectionOrder}},
+	"healing-waits-for-cut-off-learner":    {[]string{"healing-waits-for-cut-off-learner"}, []sim.Check{clustersim.CheckHealing}},
 	"healing-across-partition":             {[]string{"healing-ignores-partition"}, []sim.Check{clustersim.CheckHealing}},
 	"healing-of-whole-zone":                {[]string{"healing-ignores-zone"}, []sim.Check{clustersim.CheckHealing}},
 	"healing-of-drained-machine":           {[]string{"healing-ignores-drain"}, []sim.Check{clustersim.CheckHealing}},

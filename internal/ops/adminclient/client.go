@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -24,6 +25,9 @@ import (
 // queryTimeout bounds a GET request, so that a paused node delays a status report only briefly.
 const queryTimeout = 2 * time.Second
 
+// failedNodeTimeout replaces queryTimeout after WithFailedNodes. It exceeds a handshake between zones.
+const failedNodeTimeout = 250 * time.Millisecond
+
 // Client calls the admin servers of one cluster. It is safe for concurrent use.
 type Client struct {
 	cluster *topology.Cluster
@@ -37,6 +41,8 @@ type Client struct {
 	getCredentials credentials.Source
 	// SaveIncarnation, unless nil, receives the incarnation of an init or restore before any node holds data of it.
 	SaveIncarnation func(raft.HistoryID) error
+	// failureTimers is set by WithFailedNodes.
+	failureTimers []configuration.FailureTimer
 	// connectedPeers is set by DiscoverPeerLayouts.
 	connectedPeers []adminapi.ConnectedPeer
 }
@@ -57,6 +63,13 @@ func newHTTPClient(transport *http.Transport) *http.Client {
 
 // GetCluster returns the cluster that the client calls.
 func (c *Client) GetCluster() *topology.Cluster { return c.cluster }
+
+// WithFailedNodes returns a client that waits only briefly for the nodes of timers. A replacement asks its silent node six times.
+func (c *Client) WithFailedNodes(timers []configuration.FailureTimer) *Client {
+	client := *c
+	client.failureTimers = timers
+	return &client
+}
 
 // GetStatus returns the status of node.
 func (c *Client) GetStatus(ctx context.Context, node topology.Node) (adminapi.NodeStatus, error) {
@@ -80,7 +93,11 @@ func (c *Client) SetFaults(ctx context.Context, node topology.Node, settings fau
 }
 
 func (c *Client) sendQuery(ctx context.Context, node topology.Node, path string, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	timeout := queryTimeout
+	if slices.ContainsFunc(c.failureTimers, func(timer configuration.FailureTimer) bool { return timer.Node == node.ID }) {
+		timeout = failedNodeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := c.newRequest(ctx, node, http.MethodGet, path, nil)
 	if err != nil {

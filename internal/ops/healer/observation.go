@@ -21,8 +21,10 @@ type condition string
 const (
 	conditionHealthy condition = "healthy"
 	// conditionUncertain is that of a node that loads, catches up or needs an operator, or that only its peers reach.
-	conditionUncertain   condition = "uncertain"
-	conditionDown        condition = "down"
+	conditionUncertain condition = "uncertain"
+	conditionDown      condition = "down"
+	// conditionCutOff is that of a learner that its leader does not hear.
+	conditionCutOff      condition = "cut off from the leader"
 	conditionDiskStalled condition = "on a stalled disk"
 	conditionMemoryLow   condition = "low on memory"
 )
@@ -77,6 +79,9 @@ func (o *observation) addShard(shard int, nodes []topology.Node, status admincli
 
 func findCondition(shard adminclient.ShardStatus, member adminclient.MemberStatus) condition {
 	switch status := member.Status; {
+	case member.IsLearner && shard.IsServing && !slices.Contains(shard.FindLeaderMember().Status.Conditions.HeardPeers, member.ID) &&
+		(status != nil && !status.IsLoading() || status == nil && isHeardByPeer(shard, member.ID)):
+		return conditionCutOff
 	case status == nil && isHeardByPeer(shard, member.ID):
 		return conditionUncertain
 	case status == nil:

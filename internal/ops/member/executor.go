@@ -85,6 +85,12 @@ func (e changeExecutor) executeChange(ctx context.Context) error {
 		if plan.FindChange(e.shard) == nil {
 			return nil
 		}
+		// The timer of a node that stays may be left from a failure that has ended.
+		if targets := plan.FindChange(e.shard).Targets; len(targets) > 0 && plan.IsHealing() && !plan.IsCancelled {
+			client = client.WithFailedNodes(slices.DeleteFunc(slices.Clone(document.Healing.Timers), func(timer configuration.FailureTimer) bool {
+				return targets[0].FindNode(timer.Node) != nil
+			}))
+		}
 		if e.shard == configuration.GroupShard {
 			client = client.GetGroupClient()
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/hostmemory"
 )
@@ -71,7 +72,7 @@ func (s *supervisor) deleteObsoleteDirectories(document *configuration.Document,
 			continue
 		}
 		path := s.Directory.GetNodeDirectory(node.ID)
-		if _, err := os.Lstat(path); err != nil {
+		if entries, err := os.ReadDir(path); err != nil || slices.ContainsFunc(entries, hasSavedWrites) {
 			continue
 		}
 		if s.hasProcess(node.ID) || slices.ContainsFunc(s.cluster.Load().Nodes, func(member topology.Node) bool { return member.ID == node.ID }) {
@@ -85,6 +86,12 @@ func (s *supervisor) deleteObsoleteDirectories(document *configuration.Document,
 		}
 	}
 	return isComplete
+}
+
+// hasSavedWrites reports whether entry holds writes that may have been acknowledged, which only an operator deletes.
+func hasSavedWrites(entry os.DirEntry) bool {
+	_, isSaved := storage.ParseTruncatedName(entry.Name())
+	return isSaved
 }
 
 func (s *supervisor) hasProcess(id raft.NodeID) bool {
