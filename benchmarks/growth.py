@@ -53,6 +53,17 @@ def print_result(line: str) -> None:
         raise SystemExit(1)
 
 
+def check_fill(summary: str) -> None:
+    if "FAILED" in summary:
+        raise SystemExit("the shards lack data, so later steps would be too fast; 'backlog full' means that this host needs a lower rate")
+
+
+def fill_shards(cluster: Cluster, flags: list[str], step: str) -> None:
+    summary = run_step(cluster, step, flags, [])
+    print_result(summary)
+    check_fill(summary)
+
+
 def measure_drain(cluster: Cluster, flags: list[str]) -> None:
     def count_hint_messages() -> int:
         return sum(node["counters"]["hint_sent_messages"] for node in list_nodes(cluster))
@@ -93,7 +104,7 @@ def measure_copies(cluster: Cluster, flags: list[str], share: float, repeat_coun
     print_steps(cluster, flags, "preload")
     for name, workload, item_count, rate in ("holds", "--workload hold", HOLDS_PER_SHARD, 2 * HOLD_FILL_RATE), ("ids", "", IDS_PER_SHARD, 2 * ID_FILL_RATE):
         fill = f"--warm-up 0s --zipf 0 --hot-keys 0 --read-rate 100 --write-timeout 2m {workload}"
-        print_steps(cluster, flags, f"{name}: {fill} --write-rate {count * rate} --duration {share * item_count / rate:.1f}s")
+        fill_shards(cluster, flags, f"{name}: {fill} --write-rate {count * rate} --duration {share * item_count / rate:.1f}s")
 
     def copy_cluster() -> None:
         os.sched_setaffinity(0, range(os.cpu_count() or 1))

@@ -4,6 +4,7 @@
   follower  kills a follower for 26 s at peak load, and times its return until it is current
   empty     times the same for a follower that returns with an empty directory
   restart   adds 1.5 million authorizations and captures, kills all nodes, and times the start until the lease
+  crowded   times such a start with two CPUs for the five nodes
   snapshot  compares the latencies at peak with those at ten times peak with payments, which snapshots accompany
 """
 
@@ -25,6 +26,7 @@ from growth import (
     KEYS_PER_SHARD,
     READ_RATE,
     WRITE_RATE,
+    check_fill,
     print_result,
 )
 from measure import PROGRAM_DIRECTORY, list_nodes, run_load
@@ -39,6 +41,8 @@ def run_phase(cluster: Cluster, name: str, flags: str, inject_fault: Callable[[]
     summary = run_load(cluster, f"--keys {KEYS_PER_SHARD} --read-rate {READ_RATE} --write-rate {WRITE_RATE} {flags}".split(), inject_fault)[1]
     written_size = (count_written_bytes(cluster) - start_size) / REPLICA_COUNT
     print_result(f"{name} ({time.monotonic() - start_time:.0f} s, {written_size / 1e6:.0f} MB written by a node): {summary}")
+    if FILL_FLAGS in flags:
+        check_fill(summary)
 
 
 def get_supervisor(cluster: Cluster) -> subprocess.Popen[bytes]:
@@ -96,10 +100,21 @@ def measure_return(cluster: Cluster, is_empty: bool) -> None:
 
 def measure_restart(cluster: Cluster) -> None:
     run_phase(cluster, "payments", f"{FILL_FLAGS} --workload authorize --write-rate {PAYMENT_RATE} --duration {PAYMENT_COUNT / PAYMENT_RATE}s")
+    time_restart(cluster, "restart")
+
+
+def time_restart(cluster: Cluster, name: str) -> None:
     cluster.kill_servers()
     seconds = cluster.start_servers()
     leader = next(node for node in list_nodes(cluster) if node["role"] == "leader")
-    print(f"restart: lease after {seconds:.1f} s; {describe_usage(leader['process_id'])}", flush=True)
+    print(f"{name}: lease after {seconds:.1f} s; {describe_usage(leader['process_id'])}", flush=True)
+
+
+def measure_crowded_restart(cluster: Cluster) -> None:
+    cluster.server_cpu_count = 2
+    time_restart(cluster, "crowded")
+    cluster.server_cpu_count = 0
+    time_restart(cluster, "the same on all CPUs")
 
 
 def measure_snapshots(cluster: Cluster) -> None:
@@ -110,7 +125,7 @@ def measure_snapshots(cluster: Cluster) -> None:
 def main() -> None:
     steps = {
         "follower": lambda cluster: measure_return(cluster, False), "empty": lambda cluster: measure_return(cluster, True),
-        "restart": measure_restart, "snapshot": measure_snapshots,
+        "restart": measure_restart, "crowded": measure_crowded_restart, "snapshot": measure_snapshots,
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("steps", nargs="+", choices=steps)
