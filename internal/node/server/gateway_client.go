@@ -1,5 +1,7 @@
 package server
 
+import "github.com/bellhaven-pay/leasekv/internal/sys/prefetch"
+
 // GetInputOffset implements Client.
 func (c *connection) GetInputOffset() int64 { return c.socket.GetInputOffset() }
 
@@ -39,3 +41,6 @@ func (c *connection) importSession(state SessionState) {
 		session.ImportState(state)
 	}
 }
+
+// AddRequestObjects implements eventloop.PrefetchHandler.
+func (c *connection) AddRequestObjects(list *prefetch.List) { list.AddObject(c.session) }

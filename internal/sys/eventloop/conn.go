@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/prefetch"
 )
 
 const (
@@ -85,10 +87,13 @@ type Conn struct {
 	state             connState
 	closeCause        error
 	closeTimer        *Timer
-	abortTimer        *Timer        // runs abortIfDelivered
-	closingSize       int           // CountUntransmitted when closeTimer was set
-	reachabilityTimer *Timer        // runs checkReachability
-	bulkWriteTime     time.Duration // of the last bulk write that sent anything
+	abortTimer        *Timer // runs abortIfDelivered
+	closingSize       int    // CountUntransmitted when closeTimer was set
+	reachabilityTimer *Timer // runs checkReachability
+	// requestObjects is nil until readCount reaches prefetchReadCount.
+	requestObjects *prefetch.List
+	readCount      uint64
+	bulkWriteTime  time.Duration // of the last bulk write that sent anything
 
 	isDirty, isWriteBlocked                    bool
 	isPaused, isResumed, hasEndedInput         bool
@@ -295,6 +300,9 @@ func (c *Conn) readSocket() (isFull bool) {
 		c.decryptInput(buffer[:size])
 	default:
 		c.acceptInput(buffer[:size])
+	}
+	if size > 0 && c.priority == PriorityClient {
+		c.countRead()
 	}
 	c.isBulkReader = max(size, len(c.keptInput)) >= BulkSize && c.usesBudgets
 	return size == len(buffer)

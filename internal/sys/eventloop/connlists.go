@@ -1,11 +1,16 @@
 package eventloop
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/prefetch"
+)
 
 // drainConns calls visit for the connections that are in list now. Those that visit adds remain.
 func drainConns(list *[]*Conn, visit func(*Conn)) {
 	count := len(*list)
 	for index := range count {
+		prefetchAfter(index, count, func(next int) *prefetch.List { return (*list)[next].requestObjects })
 		visit((*list)[index])
 	}
 	*list = slices.Delete(*list, 0, count)

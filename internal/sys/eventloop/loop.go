@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+	"github.com/bellhaven-pay/leasekv/internal/sys/prefetch"
 )
 
 // Priority orders the events of one iteration.
@@ -59,6 +60,8 @@ type source struct {
 	stage       Stage
 	isPassive   bool
 	handleEvent func(events uint32)
+	// requestObjects is that of a Conn.
+	requestObjects *prefetch.List
 	// release frees the descriptor when the loop stops. It is nil if the loop does not own it.
 	release func()
 	// applyCut follows SetClientsCut for a Unix socket, which has no packets to drop.
@@ -272,8 +275,9 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 }
 
 func (l *Loop) dispatchPriority(events []unix.EpollEvent, priority Priority) {
-	for _, event := range events {
+	for index, event := range events {
 		if source := &l.sources[event.Fd]; source.handleEvent != nil && source.priority == priority && source.stage == 0 {
+			prefetchAfter(index, len(events), func(next int) *prefetch.List { return l.sources[events[next].Fd].requestObjects })
 			source.handleEvent(event.Events)
 		}
 	}
