@@ -117,12 +117,7 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 	go func() {
 		defer close(d.stopped)
 		defer loop.Close()
-		var isPinned bool
-		if isPinned, d.loopErr = pinThread(index, w.options.ThreadCount); d.loopErr == nil {
-			// On loopback, a server would pay for waking this thread for most unpipelined replies.
-			d.isPolling = isPinned && isBusy && d.pools != nil
-			d.loopErr = loop.Run(d.issueRequests)
-		}
+		d.loopErr = d.runLoop(index, isBusy)
 	}()
 	return d, nil
 }
@@ -138,15 +133,28 @@ func (d *loopDriver) createRoutes(table *routing.Table, connections *apportioner
 	}
 }
 
-// pinThread binds this goroutine to the CPU at index among those of the process, if there is
+// runLoop binds this goroutine to the CPU at index among those of the process, if there is
 // exactly one for each thread. Otherwise the kernel puts two loops on one CPU for milliseconds at a
-// time (journal/bench-driver.md). The thread ends with the goroutine.
-func pinThread(index, threadCount int) (isPinned bool, err error) {
+// time (journal/bench-driver.md).
+func (d *loopDriver) runLoop(index int, isBusy bool) error {
 	cpus, err := affinity.GetAllowed()
-	if err != nil || cpus.Count() != threadCount {
-		return false, err
+	if err != nil {
+		return err
 	}
-	return true, affinity.PinGoroutine(affinity.ListCPUs(cpus)[index])
+	if cpus.Count() == d.options.ThreadCount {
+		thread, err := affinity.LockThread()
+		if err != nil {
+			return err
+		}
+		defer thread.Release()
+		if err := thread.SetCPUs(affinity.NewSingleCPU(affinity.ListCPUs(cpus)[index])); err != nil {
+			return err
+		}
+		d.loop.ObserveIterations(func(endTime, _ time.Duration) { thread.RenewTimeSlice(endTime) })
+		// On loopback, a server would pay for waking this thread for most unpipelined replies.
+		d.isPolling = isBusy && d.pools != nil
+	}
+	return d.loop.Run(d.issueRequests)
 }
 
 // runLoad does not run on the loop.

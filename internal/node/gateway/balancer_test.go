@@ -1,39 +1,76 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-func TestConnectionsSpreadUnderLoadAndGatherAfterIt(t *testing.T) {
+// listLoads describes workers whose connections have the given request rates.
+func listLoads(workers [][]int) (loads []workerLoad) {
+	for _, rates := range workers {
+		load := workerLoad{connectionCount: len(rates)}
+		for _, rate := range rates {
+			load.requestRate += float64(rate)
+		}
+		load.load = min(load.requestRate/fullRequestRate, maxLoadSample)
+		loads = append(loads, load)
+	}
+	return loads
+}
+
+func TestOverloadedWorkerSpreadsItsConnectionsInOneStep(t *testing.T) {
+	const unit = fullRequestRate / 100
+	for name, scenario := range map[string]struct{ percentages, expected []int }{
+		"heavy":         {[]int{20, 20, 20, 20, 20, 20}, []int{3, 3, 0, 0}},
+		"saturated":     {slices.Repeat([]int{50}, 9), []int{3, 3, 3, 0}},
+		"one client":    {[]int{200}, []int{1, 0, 0, 0}},
+		"uneven client": {[]int{120, 2, 2, 2}, []int{1, 3, 0, 0}},
+	} {
+		var rates []int
+		var activities []server.Activity
+		for _, percentage := range scenario.percentages {
+			rates, activities = append(rates, percentage*unit), append(activities, server.Activity{RequestCount: percentage})
+		}
+		actual := make([]int, len(scenario.expected))
+		for _, target := range planSpread(listLoads([][]int{rates, nil, nil, nil}), 0, activities) {
+			actual[target]++
+		}
+		require.Equal(t, scenario.expected, actual, name)
+	}
+}
+
+func TestEquallyOverloadedWorkersExchangeNoConnection(t *testing.T) {
+	rates := slices.Repeat([]int{fullRequestRate / 50}, 60)
+	activities := slices.Repeat([]server.Activity{{RequestCount: 1}}, len(rates))
+	require.Equal(t, slices.Repeat([]int{1}, len(rates)), planSpread(listLoads([][]int{rates[:55], rates, rates[:52]}), 1, activities))
+}
+
+func TestConnectionsGatherOnlyIfTheyAreFewAndLight(t *testing.T) {
 	for name, scenario := range map[string]struct {
-		connectionLoad    float64
+		connectionRate    int
 		initial, expected []int
 	}{
-		"light":        {0.03, []int{4, 4, 4, 4}, []int{16, 0, 0, 0}},
-		"many clients": {0.001, []int{200, 200, 200, 200}, []int{200, 200, 200, 200}},
-		"heavy":        {0.2, []int{8, 0, 0, 0}, []int{5, 3, 0, 0}},
-		"saturated":    {1, []int{8, 0, 0, 0}, []int{2, 2, 2, 2}},
-		"one client":   {2, []int{1, 0, 0, 0}, []int{1, 0, 0, 0}},
+		"light":        {fullRequestRate / 40, []int{4, 4, 4, 4}, []int{16, 0, 0, 0}},
+		"heavy":        {fullRequestRate / 10, []int{4, 4, 4, 0}, []int{4, 4, 4, 0}},
+		"many clients": {10, []int{200, 200, 200, 200}, []int{200, 200, 200, 200}},
 	} {
-		actual, moveCount := scenario.initial, 0
+		actual := scenario.initial
 		for step := range 400 {
-			var loads []workerLoad
+			var workers [][]int
 			for _, count := range actual {
-				loads = append(loads, workerLoad{load: float64(count) * scenario.connectionLoad, connectionCount: count})
+				workers = append(workers, slices.Repeat([]int{scenario.connectionRate}, count))
 			}
-			index := step % len(loads)
-			if target := selectMoveTarget(loads, index, maxPackedConnectionCount, func() int { return actual[index] }); target >= 0 {
-				actual[index]--
+			if target := selectPackTarget(listLoads(workers), step%len(actual), maxPackedConnectionCount); target >= 0 {
+				actual[step%len(actual)]--
 				actual[target]++
-				moveCount++
 			}
 		}
 		require.Equal(t, scenario.expected, actual, name)
-		require.LessOrEqual(t, moveCount, 12, name)
 	}
 }
 
@@ -66,7 +103,9 @@ func TestLinksSpreadOverTheWorkersThatHaveManyClients(t *testing.T) {
 		for step := range 100 {
 			var loads []workerLoad
 			for index, count := range scenario.clientCounts {
-				loads = append(loads, workerLoad{float64(count+30*actual[index]) / 1000, min(float64(count), 1), count + actual[index], actual[index]})
+				loads = append(loads, workerLoad{
+					load: float64(count+30*actual[index]) / 1000, busyFraction: min(float64(count), 1), connectionCount: count + actual[index], linkCount: actual[index],
+				})
 			}
 			if target := selectLinkTarget(loads, step%3, maxPackedConnectionCount); target >= 0 {
 				actual[step%3]--

@@ -190,10 +190,10 @@ func Run(ctx context.Context, options Options) error {
 	defer context.AfterFunc(ctx, func() { g.loop.Post(func() { g.beginDrain(runContext, stopSchedule) }) })()
 	g.goroutines.Go(func() { g.placeThreads(runContext) })
 	var loops errgroup.Group
-	for index, w := range g.workers {
+	for index := range g.workers {
 		loops.Go(func() error {
 			defer g.stopWorkers()
-			return g.runWorkerThread(index, func() error { return w.loop.Run(w.processIteration) })
+			return g.runWorker(index)
 		})
 	}
 	return cmp.Or(loops.Wait(), g.getSeedError())

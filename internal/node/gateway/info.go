@@ -14,6 +14,8 @@ type counters struct {
 	retries, repeatedReads uint64
 	// sharedReads had a reply from the memory of a leader, on this machine or over a read link.
 	sharedReads uint64
+	// nodeReplies have arrived on a connection to a node. INFO omits them.
+	nodeReplies uint64
 	// linkReads arrived over read links. They are no part of answeredReads.
 	linkReads uint64
 	// sequencedWrites, of clients and of read links, had a reply through this machine's service.

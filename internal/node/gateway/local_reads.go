@@ -114,9 +114,13 @@ func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Dura
 }
 
 // OpenLink implements server.LinkBackend. The sender has verified the identity of the node that its token names.
-func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) server.Link {
+func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn, previous server.Link) server.Link {
 	socket.SetStage(b.local.linkStage)
-	return &incomingLink{local: b.local, client: client, socket: socket, writes: &b.writes, streams: map[readlink.ProcessToken]*writeStream{}}
+	link := &incomingLink{local: b.local, client: client, socket: socket, writes: &b.writes, streams: map[readlink.ProcessToken]*writeStream{}}
+	if previous != nil {
+		link.streams = previous.(*incomingLink).streams
+	}
+	return link
 }
 
 func (link *incomingLink) HandleRequest(r *readlink.Request) {

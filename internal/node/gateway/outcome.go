@@ -117,6 +117,9 @@ func (r *request) handleReply(source readSource, encoding []byte) {
 		s.answerWithFailure(r, fmt.Errorf("a later attempt failed with %s", bytes.TrimSpace(encoding[1:])))
 	default:
 		s.backend.counters.countAnswer(r.class)
+		if _, isFromNode := source.(*nodeConnection); isFromNode {
+			s.backend.counters.nodeReplies++
+		}
 		r.reserveReply(len(encoding))
 		r.reply = resp.AppendConverted(r.reply, r.version, encoding)
 		s.finishRequest(r)

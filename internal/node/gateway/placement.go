@@ -3,11 +3,8 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -18,11 +15,14 @@ import (
 
 const (
 	placementInterval = 250 * time.Millisecond
-	// A worker is busy from minBusyFraction of its time, until it has been below that for releaseDelay.
+	// A worker is busy from minBusyFraction of its time, until it has been below half of that for releaseDelay.
 	minBusyFraction = 0.2
-	releaseDelay    = 2 * time.Second
-	// From maxWriteRatePerCPU sequenced writes a second for each CPU of the host, nodes and services need the loops' CPUs too.
-	maxWriteRatePerCPU = 2500
+	releaseDelay    = 500 * time.Millisecond
+	// From maxWriteRatePerCPU sequenced writes a second for each CPU of the host, nodes and services need the loops' CPUs too,
+	// until highRateDelay afterwards. A reply of a node counts as nodeReplyCost of them: a starved service loses its grants,
+	// and the nodes that then do its work would keep it starved.
+	maxWriteRatePerCPU, nodeReplyCost = 2500, 4
+	highRateDelay                     = time.Second
 )
 
 // threadPlacement is safe on any goroutine.
@@ -30,37 +30,39 @@ type threadPlacement struct {
 	// areCPUsReserved is true while the busy workers that are pinned have their CPUs to themselves.
 	areCPUsReserved atomic.Bool
 
-	mutex sync.Mutex
-	// serviceID is 0 unless the service runs.
-	workerIDs []int
-	serviceID int
+	// service is nil unless the service runs on a host with placement.
+	service atomic.Pointer[affinity.Thread]
 }
 
-// runWorkerThread calls runLoop on the CPU of the worker at index, if it has one. The goroutine must end afterwards.
-func (g *gateway) runWorkerThread(index int, runLoop func() error) error {
+// runWorker runs the loop of the worker at index on its CPU, if it has one.
+func (g *gateway) runWorker(index int) error {
+	w := g.workers[index]
 	if cpus := g.options.CPUShare.ListLoopCPUs(); index < len(cpus) {
-		g.threads.mutex.Lock()
-		err := affinity.PinGoroutine(cpus[index])
-		g.threads.workerIDs = append(g.threads.workerIDs, unix.Gettid())
-		if g.threads.mutex.Unlock(); err != nil {
+		thread, err := affinity.LockThread()
+		if err != nil {
+			return err
+		}
+		defer thread.Release()
+		w.thread.Store(thread)
+		if err := thread.SetCPUs(affinity.NewSingleCPU(cpus[index])); err != nil {
 			return err
 		}
 	}
-	return runLoop()
+	return w.loop.Run(w.processIteration)
 }
 
-// runServiceThread is runWorkerThread for the loop of the service, whose CPUs placeThreads selects.
-func (g *gateway) runServiceThread(runLoop func() error) error {
+// runService is runWorker for the loop of the service, whose CPUs placeThreads selects.
+func (g *gateway) runService(ctx context.Context) error {
 	if len(g.options.CPUShare.ListLoopCPUs()) > 0 {
-		setID := func(threadID int) {
-			g.threads.mutex.Lock()
-			defer g.threads.mutex.Unlock()
-			g.threads.serviceID = threadID
+		thread, err := affinity.LockThread()
+		if err != nil {
+			return err
 		}
-		setID(affinity.LockGoroutine())
-		defer setID(0)
+		defer thread.Release()
+		g.threads.service.Store(thread)
+		g.service.ObserveIterations(func(endTime, _ time.Duration) { thread.RenewTimeSlice(endTime) })
 	}
-	return runLoop()
+	return g.service.Run(ctx)
 }
 
 // placeThreads runs until ctx is done.
@@ -71,16 +73,16 @@ func (g *gateway) placeThreads(ctx context.Context) {
 	var highRateTime time.Time
 	for previousCount, previousTime := uint64(0), time.Now(); len(share.ListLoopCPUs()) > 0 && ctx.Err() == nil; {
 		clock.SleepUntilDone(ctx, placementInterval)
-		now, writeCount := time.Now(), g.countSequencedWrites()
+		now, writeCount := time.Now(), g.sumNodeWork()
 		if rate := float64(writeCount-previousCount) / now.Sub(previousTime).Seconds(); rate*float64(share.GatewayCount) >= maxWriteRatePerCPU*float64(share.CPUs.Count()) {
 			highRateTime = now
 		}
 		previousCount, previousTime = writeCount, now
 		for index := range busyTimes {
-			if g.workers[index].published.Load().load.busyFraction >= minBusyFraction {
+			if fraction := g.workers[index].published.Load().load.busyFraction; fraction >= minBusyFraction || wereBusy[index] && 2*fraction >= minBusyFraction {
 				busyTimes[index] = now
 			}
-			areBusy[index] = now.Sub(busyTimes[index]) < releaseDelay && now.Sub(highRateTime) >= releaseDelay
+			areBusy[index] = now.Sub(busyTimes[index]) < releaseDelay && now.Sub(highRateTime) >= highRateDelay
 		}
 		if !slices.Equal(areBusy, wereBusy) {
 			copy(wereBusy, areBusy)
@@ -94,9 +96,11 @@ func (g *gateway) placeThreads(ctx context.Context) {
 	}
 }
 
-func (g *gateway) countSequencedWrites() (writeCount uint64) {
+// sumNodeWork returns the work that the gateway has given to nodes, in sequenced writes.
+func (g *gateway) sumNodeWork() (writeCount uint64) {
 	for _, w := range g.workers {
-		writeCount += w.published.Load().requests.sequencedWrites
+		requests := &w.published.Load().requests
+		writeCount += requests.sequencedWrites + nodeReplyCost*requests.nodeReplies
 	}
 	return writeCount
 }
@@ -105,16 +109,10 @@ func (g *gateway) applyPlan(plan affinity.Plan) error {
 	if g.service != nil {
 		g.service.SetLeaderCPUs(plan.LeaderCPUs)
 	}
-	threads := &g.threads
-	threads.mutex.Lock()
-	defer threads.mutex.Unlock()
-	return affinity.PlaceThreads(func(threadID int) *unix.CPUSet {
-		switch {
-		case slices.Contains(threads.workerIDs, threadID):
-			return nil
-		case threadID == threads.serviceID:
-			return &plan.ServiceCPUs
+	if service := g.threads.service.Load(); service != nil {
+		if err := service.SetCPUs(plan.ServiceCPUs); err != nil {
+			return err
 		}
-		return &plan.OtherCPUs
-	})
+	}
+	return affinity.ConfineProcess(&plan.OtherCPUs)
 }

@@ -50,7 +50,7 @@ func (g *gateway) startSharedLog(ctx context.Context) (err error) {
 	}
 	g.updateServiceCertificates()
 	g.goroutines.Go(func() {
-		if err := g.runServiceThread(func() error { return g.service.Run(ctx) }); err != nil {
+		if err := g.runService(ctx); err != nil {
 			g.options.Logger.Error("the shared log has stopped", "error", err)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -29,6 +30,8 @@ type worker struct {
 	// Any goroutine may use these. assignedCount is an estimate, which includes the connections on their way.
 	published     atomic.Pointer[statistics]
 	assignedCount atomic.Int64
+	// thread is nil unless the worker has a CPU of affinity.Share.
+	thread atomic.Pointer[affinity.Thread]
 }
 
 func (g *gateway) addWorker(bootID string) error {
@@ -48,14 +51,17 @@ func (g *gateway) addWorker(bootID string) error {
 		w.updateLoad(w.pacer.rate)
 		w.linkCount = len(w.backend.local.activeLinks)
 		w.assignedCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
-		g.beginMove(w)
+		g.beginMoves(w)
 		w.backend.local.clearActiveLinks()
 	})
-	loop.ObserveIterations(func(_, lag time.Duration) {
+	loop.ObserveIterations(func(endTime, lag time.Duration) {
 		w.recordIteration(lag, w.backend.admission.hasWaitingSessions())
 		w.backend.local.recordLatencies(lag)
 		w.backend.admission.finishIteration(lag)
 		loop.SetEventLimit(min(int(lag/lagPerEvent), maxEventLimit))
+		if thread := w.thread.Load(); thread != nil {
+			thread.RenewTimeSlice(endTime)
+		}
 	})
 	if w.backend.local.linkStage, err = loop.AddStage(); err != nil {
 		return err

@@ -41,6 +41,8 @@ type connection struct {
 	usersRefusal               usersRefusal
 
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
+	// isMoving is true from BeginMove until the end of the Move.
+	isMoving bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
 	isEnding bool
 	// earliestCloseTime, unless zero, delays that close.
@@ -60,8 +62,8 @@ type connection struct {
 	lookahead      lookahead
 	// refusedPrefix is the start of the oversized request that the parser is discarding, or nil.
 	refusedPrefix []byte
-	// requestCount is the number of dispatched requests.
-	requestCount uint64
+	// requestCount is the number of dispatched requests and frames. It was sampledRequestCount at the last SampleActivity.
+	requestCount, sampledRequestCount uint64
 
 	// transaction is not nil in modeTransaction. awaitsLocalCommands is true while an EXEC with local commands, or with closeIfUncertain, is unanswered.
 	transaction         *transaction
@@ -258,7 +260,7 @@ func (c *connection) advanceQueue() {
 		case c.isLeaving():
 			c.pauseInput()
 			c.SchedulePoll()
-		case c.isPaused && !c.isFull() && !c.isSuspended && !c.awaitsInputSpace:
+		case c.isPaused && !c.isFull() && !c.isSuspended && !c.awaitsInputSpace && !c.isMoving:
 			c.resumeInput()
 		}
 	}

@@ -2,49 +2,68 @@ package server
 
 import "github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 
-// activeIterationCount is the number of iterations for which a connection counts as active after a request.
-const activeIterationCount = 16
-
 // Move takes one connection of a gateway to the Server of another event loop, between two requests.
 type Move struct{ connection *connection }
 
 // GetConnectionLimit returns this Server's share of Settings.MaxConnections. It is safe on any goroutine.
 func (s *Server) GetConnectionLimit() int { return s.settings.MaxConnections }
 
-func (c *connection) isActive() bool {
-	return c.quotaIteration+activeIterationCount > c.server.iteration
+// Activity is the number of requests that a connection has sent between two calls of SampleActivity.
+type Activity struct {
+	Client       Client
+	RequestCount int
 }
 
-// CountActiveConnections returns the number of connections that have had a request in the last iterations.
-func (s *Server) CountActiveConnections() (activeCount int) {
+// SampleActivity returns the connections that have sent a request since the previous call.
+func (s *Server) SampleActivity() (activities []Activity) {
 	for c := range s.connections {
-		if c.isActive() {
-			activeCount++
+		if c.requestCount > c.sampledRequestCount {
+			activities = append(activities, Activity{c, int(c.requestCount - c.sampledRequestCount)})
+			c.sampledRequestCount = c.requestCount
 		}
 	}
-	return activeCount
+	return activities
 }
 
 // isMovable reports whether nothing but the session and the socket ties the connection to its Server.
 func (c *connection) isMovable() bool {
-	return !c.isEnding && !c.isPaused && !c.isSuspended && !c.awaitsInputSpace && !c.hasInputSpace &&
+	return !c.isEnding && !c.isLeaving() && !c.IsOutputFull() && !c.isSuspended && !c.awaitsInputSpace && !c.hasInputSpace &&
 		c.pending == nil && c.transaction == nil && c.streamRead == nil
 }
 
-// BeginMove stops the input of any connection, or with mustBeActive of an active one. It returns nil if there is none.
-func (s *Server) BeginMove(mustBeActive bool) *Move {
+// BeginMove stops the input of the connection of client. It returns nil if that cannot move, or is moving.
+func (*Server) BeginMove(client Client) *Move {
+	c := client.(*connection)
+	if c.isMoving || !c.isMovable() {
+		return nil
+	}
+	c.isMoving = true
+	c.socket.PauseInput()
+	return &Move{c}
+}
+
+// BeginAnyMoves is BeginMove for up to maxCount connections that can move.
+func (s *Server) BeginAnyMoves(maxCount int) (moves []*Move) {
 	for c := range s.connections {
-		if c.isMovable() && (c.isActive() || !mustBeActive) {
-			c.socket.PauseInput()
-			return &Move{c}
+		if len(moves) == maxCount {
+			break
+		}
+		if move := s.BeginMove(c); move != nil {
+			moves = append(moves, move)
 		}
 	}
-	return nil
+	return moves
 }
+
+// IsLink reports whether the connection is a read link.
+func (m *Move) IsLink() bool { return m.connection.link != nil }
 
 // CancelMove leaves the connection with its Server.
 func (m *Move) CancelMove() {
-	if c := m.connection; !c.isPaused {
+	c := m.connection
+	if c.isMoving = false; c.isPaused {
+		c.ScheduleAdvance()
+	} else {
 		c.socket.ResumeInput()
 	}
 }
@@ -68,6 +87,7 @@ func (m *Move) FinishMove(target *Server, loop *eventloop.Loop) bool {
 func (s *Server) continueConnection(socket *eventloop.Conn, c *connection, sessionState SessionState) *connection {
 	c.server, c.socket, c.session = s, socket, s.backend.OpenSession(c, socket)
 	c.isScheduled, c.isPolled, c.isTracked, c.trackedSize, c.quotaIteration = false, false, false, 0, 0
+	c.isPaused, c.isMoving = false, false
 	c.importSession(sessionState)
 	s.connections[c] = struct{}{}
 	c.setClient(c.name, c.version)
@@ -77,7 +97,7 @@ func (s *Server) continueConnection(socket *eventloop.Conn, c *connection, sessi
 		s.admission.unverified = append(s.admission.unverified, c)
 	}
 	if c.link != nil {
-		c.link = &readLink{Link: s.backend.(LinkBackend).OpenLink(c, socket)}
+		c.link = &readLink{Link: s.backend.(LinkBackend).OpenLink(c, socket, c.link.Link)}
 	}
 	// These events may have passed the connection while it belonged to no Server.
 	c.isEnding = s.contradictsIncarnation(c.pinnedIncarnation) || c.link != nil && s.handOver != nil

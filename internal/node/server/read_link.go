@@ -11,7 +11,8 @@ import (
 
 // LinkBackend is a Backend that serves read links.
 type LinkBackend interface {
-	OpenLink(client Client, socket *eventloop.Conn) Link
+	// OpenLink continues previous, unless that is nil. It is an idle Link of another Server of this process.
+	OpenLink(client Client, socket *eventloop.Conn, previous Link) Link
 }
 
 // Link takes the requests of one read link.
@@ -40,7 +41,7 @@ func runClientReadLink(c *connection, arguments [][]byte) error {
 	case !c.session.IsEmpty() || c.mode != modeNormal || c.transaction != nil:
 		return errors.New("CLIENT READLINK needs a connection without unanswered requests or a transaction")
 	}
-	c.link = &readLink{Link: backend.OpenLink(c, c.socket)}
+	c.link = &readLink{Link: backend.OpenLink(c, c.socket, nil)}
 	c.addReply(resp.AppendSimpleString(nil, "OK"))
 	return nil
 }
@@ -53,6 +54,7 @@ func (c *connection) parseFrames(input []byte) (consumed int) {
 			break
 		}
 		consumed += size
+		c.requestCount++
 		if request := &c.link.request; c.rules == nil || c.allowsFrame(request) {
 			c.link.HandleRequest(request)
 		} else { // The client then asks the node, which refuses the request and records that.

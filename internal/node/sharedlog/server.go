@@ -106,6 +106,11 @@ func (s *Server) Run(ctx context.Context) error {
 	return errors.Join(err, s.executor.Close(), s.ownSignal.Close())
 }
 
+// ObserveIterations is that of eventloop.Loop, and must precede Run.
+func (s *Server) ObserveIterations(observe func(endTime, lag time.Duration)) {
+	s.loop.ObserveIterations(observe)
+}
+
 // NewDiversion is that of machinelink.Links.
 func (s *Server) NewDiversion() *eventloop.Diversion { return s.links.NewDiversion() }
 

@@ -43,23 +43,35 @@ func FormatList(cpus unix.CPUSet) string {
 	return strings.Join(numbers, ",")
 }
 
-// ConfineProcess restricts every thread of this process, and the processes that it starts later, to cpus.
+// ListCPUs returns the numbers of cpus in ascending order.
+func ListCPUs(cpus unix.CPUSet) (numbers []int) {
+	for cpu := 0; len(numbers) < cpus.Count(); cpu++ {
+		if cpus.IsSet(cpu) {
+			numbers = append(numbers, cpu)
+		}
+	}
+	return numbers
+}
+
+// ConfineProcess restricts every thread of this process that is no Thread, and the processes that it starts later, to cpus.
 func ConfineProcess(cpus *unix.CPUSet) error {
-	if err := PlaceThreads(func(int) *unix.CPUSet { return cpus }); err != nil {
+	placement.mutex.Lock()
+	defer placement.mutex.Unlock()
+	placement.otherCPUs = *cpus
+	if err := confineThreads(cpus); err != nil {
 		return err
 	}
 	actual, err := GetAllowed()
 	if err != nil {
 		return err
 	}
-	if actual != *cpus {
+	if actual != *cpus && placement.threads[unix.Gettid()] == nil {
 		return fmt.Errorf("only %d of the %d listed CPUs are available", actual.Count(), cpus.Count())
 	}
 	return nil
 }
 
-// PlaceThreads restricts each thread of this process to the result of selectCPUs, unless that is nil.
-func PlaceThreads(selectCPUs func(threadID int) *unix.CPUSet) error {
+func confineThreads(cpus *unix.CPUSet) error {
 	confined := map[int]bool{}
 	// A thread that is not confined yet may start another, so the list is read until it has no new thread.
 	for hasNewThread := true; hasNewThread; {
@@ -74,8 +86,7 @@ func PlaceThreads(selectCPUs func(threadID int) *unix.CPUSet) error {
 				continue
 			}
 			confined[threadID], hasNewThread = true, true
-			cpus := selectCPUs(threadID)
-			if cpus == nil {
+			if placement.threads[threadID] != nil {
 				continue
 			}
 			if err := unix.SchedSetaffinity(threadID, cpus); err != nil && !errors.Is(err, unix.ESRCH) {
