@@ -67,6 +67,7 @@ At [the target's size](target-size.md), followers that had missed 4 MB received 
 | Entries that only the shared log has | They stay in memory until a batch of the node's own log records their commit | Otherwise the disk could still hold their predecessors |
 | Obsolete segments | Named in a tagged field of the manifest, and not read at a start | Listing them would add to every restart. Release 0.5.0 deletes them |
 | How many | As many bytes as the snapshot, at most 512 MiB | That is an hour of a shard's peak at 380 bytes a command, and a mix of debits and payments had 58 in large entries. Without the machine service it fills a block of 4 KiB, which leaves 6 minutes |
+| How many, later | As many bytes as the snapshot, without that cap | Beyond it, a transfer is faster (calculated). A dense log replays 16 times slower for each byte. One of a command in each block costs 2.9 us to read and 5 us to replay for each 4 KiB, or 1.9 ns a byte, against 2 to 3 for a transfer, so there the two are about equal |
 | Messages | Ordinary appends | Followers of 0.5.0 need no change |
 
 The simulator found these faults in the first version:
@@ -77,3 +78,18 @@ The simulator found these faults in the first version:
 - A leader whose read of the log stalled did not hand over.
 
 A follower that applies the log is an independent witness, unlike one that copies a snapshot. So it can now settle a difference between the state hashes of two other nodes.
+
+## Sending from a follower
+
+An empty node receives a snapshot and then replays the log after it. The leader's snapshot is on average 0.65 of the [bound](restart-time.md#fewer-and-slower-snapshots) old, and the newest of four followers' about 0.45 (calculated). The leader's event loop also encodes and encrypts every chunk.
+
+| Question | Choice | Reason |
+|---|---|---|
+| Who has which snapshot | A field in each response to an append | An inquiry needs a state of its own, and a timeout |
+| Whose state can be trusted | A follower offers a snapshot only after its hash has matched the majority's at or after that index | The copy later counts as an opinion |
+| Flow control | The target acknowledges to the leader, which forwards that with its window | The leader must see progress to keep the log, and the window needs no second implementation |
+| A failed source | After E/2 without a response of the target, or any refusal, the leader sends its own | One fallback covers a dead source, a cut link and a replaced or damaged file |
+| A shard without a majority | The leader sends | Its takeover has rules of its own for slow copies |
+
+A target that waits for its host's turn acknowledges nothing, which looked like a cut link, so it now answers a repeated chunk. A target that restarted cost two further timeouts, until the leader compared the nonces of its responses.
+Preferring a source in the target's zone was not built, because the core knows no zones.

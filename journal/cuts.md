@@ -32,6 +32,8 @@ Three planted defects are each caught by `TestEveryDefectIsDetectedInCuts`: no r
 | Rows formatted and verified in parallel, each copy loaded for the replay | 29.0, 27.1 (4,869 MiB) | 20.2, 19.3 |
 
 Those two runs had 31.2 million keys, but only 23.2 million of the 26.8 million writes that fill the request IDs succeeded.
+The benchmark did not print the cause, which was most probably the generator's own limit of 8.4 million unsent writes. The fill offers 536,000 a second for 50 s, so a cluster that applies 296,000 leaves exactly that many unsent.
+The same rate on one shard that applied 48,000 a second failed 2.2 of 11.8 million writes, all as `backlog full`, and on a host that applied 440,000 none failed. The benchmarks now print the causes, and stop after a failed fill.
 Loading only the changed keys, and syncing the file while further rows are formatted, came later. Their gain at that size is not measured.
 
 ## The archive
@@ -42,7 +44,7 @@ Using timestamps unconditionally was rejected. A shard whose clocks were once a 
 
 `latest` is no cut. The last cut would drop every shard's records since the earliest gap or outage of any one.
 
-The archiver does not use the change reader. Its order makes a target wait for the source's feed, and the archiver must store each shard's records at once, whichever other shard is down. A restore derives the order from the segments' headers, because `archive check` must work without the private key. So the rule that a `slots-in` continues a `slots-out` still has two implementations: `backup/change_log.go` and `archive/chain.go`.
+The archiver does not use `changereader.Reader`. Its order makes a target wait for the source's feed, and the archiver must store each shard's records at once, whichever other shard is down. A restore derives the order from the segments' headers, because `archive check` must work without the private key. Both follow slots through stored records with `changereader.MoveIndex`, which holds the rule that a `slots-in` continues a `slots-out`.
 
 ## Why shards still start without a slot table
 

@@ -42,7 +42,11 @@ Our first version dropped a state needlessly: the previous transfer had released
 ## Not done
 
 - **Lower priority for the restoring threads.** Each batch waits for its slowest task, so a starved thread would delay the whole load, and the Go runtime stops all threads for a collection. The number of threads is limited instead.
-- **Sending from a follower.** The leader's cost is now one read of a file.
-- **The order of loads gains little by itself.** A restarted node waits up to an election timeout for every voter, so a majority that loads first helps only if the others need more than that longer. Answers from nodes that have read only their log would remove that wait.
 
-The schedule is tested in the simulator and with simulated memory. It has not been measured on a machine with 22 large nodes.
+[Followers now send snapshots](catch-up.md#sending-from-a-follower), and [a loading node answers the restart check](restart-time.md#a-majority-first), without which the order of loads gained little.
+
+## An empty machine
+
+Six nodes on an empty machine of three vCPUs took 55 s, in three waves of two transfers. Each stream had 35 to 55 MB/s, and a third of the CPUs was idle. A machine without a leader has no requests to protect, so it now receives two snapshots for each CPU, within its memory.
+
+The chaos scenario `host-schedule` pauses and kills nodes during scheduled loads and transfers. Its first version stored its data with large writes, which are paced and took 90 s. The second used `SETRANGE`, whose log is so short that the emptied node caught up from the leader's memory, so it now restarts all nodes first.

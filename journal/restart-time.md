@@ -210,3 +210,42 @@ One snapshot of 762 MB, on a host with a load average of 30 to 130:
 Neither way to reduce the faults gained anything, as [before](key-table.md), so both are removed. Huge pages did shorten the replay by 6 to 9%. The CPU time is unchanged, so a machine whose CPUs are all loading gains only from the shorter log: 22 nodes on 8 vCPUs need about 16 s (calculated).
 
 Replay itself is no cheaper. Its profile is flat, and cache misses are about a third. We estimated 10% from prefetching the holds and the further keys of a payment, and only in entries with many commands, which peak load does not produce.
+
+## A majority first
+
+With 16 x 5 large nodes on 12 machines of three vCPUs, reads resumed 22, 31 and 34 s after a power loss (half, 90% and the last of the shards). The CPUs were busy for 14 s, and then 12 to 35% idle while shards still waited.
+A restarted node waited for the answer of every voter, which a loading node did not give, so the order of loads gained nothing. And the first majority was the preferred leader and the two members with the lowest IDs, who are not spread evenly.
+
+| Option | Outcome |
+|---|---|
+| Vote and acknowledge from the log, and build the state later | Not built. P6 forbids a vote from a damaged directory, and the snapshot is verified only while it is restored. The new leader needs the state hashes of a majority anyway |
+| Verify the snapshot first, and restore it later | Not built. It reads 18 GB twice on a machine with 22 nodes |
+| Give the loading core its log early | Not built. Twenty conditions in the core assume that it has none until it is loaded |
+| **A second core that gets only probes** | It has every check of history, generation and conflict, and cannot vote, because nothing runs its timers or stores its state |
+
+An answer is safe although the snapshot may prove damaged: it states only the log, and damage could as well arise after it. A node that suspects a rollback, or that a peer has reported as a copy, gives none.
+The planted defect `preview-omits-log` answers without the log, and the simulator loses a write that a rolled-back node had acknowledged.
+
+## Less CPU time
+
+One snapshot of 925 MB (7.8 million keys, 1.8 million leaves of holds, 1 million payments and 6.7 million IDs) and its log of 529,000 payment commands, on one thread of a host with a load average of 40 to 100. Figures of one row were taken together, and vary by a fifth between rows.
+
+| Change | CPU-seconds in user mode, before | After |
+|---|---|---|
+| Restore: hash each key while it is decoded, skip the second decode, and partition an index into groups of 16 segments instead of single ones | 2.9 to 3.8 in four runs | 2.2 to 2.8 in four |
+| Prefetch all keys, holds, payments and IDs of a command in the same two rounds: entries of 70 payment commands | 5.8 | 5.5 |
+| The same, one payment command in each entry | 7.8 | 7.5 |
+| The same, one debit in each entry | 3.3 | 2.8 |
+| Prefetch across the entries of a replay (removed) | 7.5; 2.8 for debits | 7.5; 2.9 |
+| Huge pages for all tables (removed): replay | 5.9 | 5.9, and the restore's kernel time rose from 1.1 to 3.3 |
+
+We expected a third from prefetching, because that is the share of the cache misses. But overlapped misses were hardly faster than serial ones, probably because each needs a nested page walk, and huge pages in the guest do not shorten the host's part. The rest of a payment is about twelve changes of records, and no function has a tenth of the time.
+The kernel still takes 0.9 s for 370,000 page faults. A debit in an entry of its own, as at peak, takes 5 us on this host, where the bound assumes 3.7.
+
+**The page image was not built.** It would save the user time of the restore, but not the faults or the replay, and its indexes would need a copy-on-write pass of their own. Loading three nodes of five saves as much.
+
+## Fewer and slower snapshots
+
+The bound had to suit five loads where three now suffice, so it rose from 1.7 to 2.5 s for a node of 1 GiB, and a snapshot starts at 55 to 83% of it instead of 50 to 75%. Small shards keep 1 s, because many of them share a CPU.
+
+An overdue snapshot was written without any pace, which is what raised the write p99 to 20 ms. It now has 16 MiB/s beside the usual pace. We first meant to keep its turn on the host at such a rate, but a turn of 30 s would have delayed the transfers that share those turns.
