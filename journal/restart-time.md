@@ -220,7 +220,7 @@ A restarted node waited for the answer of every voter, which a loading node did 
 |---|---|
 | Vote and acknowledge from the log, and build the state later | Not built. P6 forbids a vote from a damaged directory, and the snapshot is verified only while it is restored. The new leader needs the state hashes of a majority anyway |
 | Verify the snapshot first, and restore it later | Not built. It reads 18 GB twice on a machine with 22 nodes |
-| Give the loading core its log early | Not built. Twenty conditions in the core assume that it has none until it is loaded |
+| Give the loading core its log early | Not built. About twenty conditions in the core assume that it has none until it is loaded |
 | **A second core that gets only probes** | It has every check of history, generation and conflict, and cannot vote, because nothing runs its timers or stores its state |
 
 An answer is safe although the snapshot may prove damaged: it states only the log, and damage could as well arise after it. A node that suspects a rollback, or that a peer has reported as a copy, gives none.
@@ -228,7 +228,7 @@ The planted defect `preview-omits-log` answers without the log, and the simulato
 
 ## Less CPU time
 
-One snapshot of 925 MB (7.8 million keys, 1.8 million leaves of holds, 1 million payments and 6.7 million IDs) and its log of 529,000 payment commands, on one thread of a host with a load average of 40 to 100. Figures of one row were taken together, and vary by a fifth between rows.
+One snapshot of 925 MB (7.8 million keys, 1.8 million leaves of holds, 1 million payments and 6.7 million IDs) and its log of 529,000 payment commands, on one thread of a host with a load average of 40 to 100. The two replays of a row ran side by side, and figures vary by a fifth between rows.
 
 | Change | CPU-seconds in user mode, before | After |
 |---|---|---|
