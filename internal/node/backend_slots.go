@@ -50,7 +50,7 @@ func (b slotBackend) ProposeMoveSteps(ctx context.Context, steps []kv.MoveStep, 
 			return adminapi.StepResult{}, err
 		}
 	}
-	return fetchResult(ctx, b.adminBackend, func(done func(adminapi.StepResult, error)) {
+	result, err := fetchResult(ctx, b.adminBackend, func(done func(adminapi.StepResult, error)) {
 		complete := func(isApplied bool, err error) {
 			report, reportErr := b.node.buildSlotReport()
 			result := adminapi.StepResult{SlotReport: report, IsApplied: isApplied}
@@ -65,6 +65,8 @@ func (b slotBackend) ProposeMoveSteps(ctx context.Context, steps []kv.MoveStep, 
 			complete(false, err)
 		}
 	})
+	result.AreCPUsBusy = steps[0].IsPaced() && b.node.slotTracker.moveHost.AreCPUsBusy()
+	return result, err
 }
 
 func (b slotBackend) LimitMovingWrites(ctx context.Context, limit adminapi.WriteLimit) error {

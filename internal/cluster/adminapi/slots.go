@@ -44,6 +44,8 @@ type SlotReport struct {
 	AcceptsTimestamps bool `json:"accepts_timestamps,omitempty"`
 	// FeatureVersion is 0 from release 0.5.0.
 	FeatureVersion raft.FeatureVersion `json:"feature_version,omitempty"`
+	// AreCPUsBusy is set only in the result of a run of chunks or effects.
+	AreCPUsBusy bool `json:"are_cpus_busy,omitempty"`
 	// IsConfirmed answers ?confirm. It is true if the report includes every step that was committed before the request,
 	// and the shard awaits no reassignment.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
@@ -68,6 +70,8 @@ type MoveRequest struct {
 	ID kv.MoveID `json:"id"`
 	// CancellationCause, unless empty, ends the move if the source has not released the slots.
 	CancellationCause string `json:"cancellation_cause,omitempty"`
+	// MaxCopyDuration is that of mover.Options. Release 0.5.0 refuses a request that has the field.
+	MaxCopyDuration time.Duration `json:"max_copy_duration_ns,omitempty"`
 }
 
 // MoveProgress is returned once the move has ended, or after a fraction of a second.

@@ -55,7 +55,8 @@ func collectJSONFields(fields map[string]bool, prefix string, valueType reflect.
 func TestRequestBodiesHaveNoFieldThatThePreviousReleaseRefuses(t *testing.T) {
 	// A sender sets these only in a request that release 0.5.0 could not execute.
 	conditionalFields := []string{
-		adminapi.MoveStepPath + ".Timestamp", adminapi.MoveStepPath + ".Rate", adminapi.MoveStepPath + ".HasPinnedIDs", adminapi.GatewayFaultsPath + ".cut_machines",
+		adminapi.MoveStepPath + ".Timestamp", adminapi.MoveStepPath + ".Rate", adminapi.MovePath + ".max_copy_duration_ns",
+		adminapi.MoveStepPath + ".HasPinnedIDs", adminapi.GatewayFaultsPath + ".cut_machines",
 	}
 	data, err := os.ReadFile("testdata/request-fields-0.5.0.txt")
 	require.NoError(t, err)

@@ -8,10 +8,18 @@ import (
 )
 
 const (
+	// Above maxCPULoad, threads begin to wait for CPUs. That delays gateways and other shards before the leaders of a move notice.
+	maxCPULoad      = 0.6
 	latencyQuantile = 0.99
 	// A leader's share of the latency that clients may see.
 	maxReadLatency, maxWriteLatency = time.Millisecond, 50 * time.Millisecond
 )
+
+// AreCPUsBusy reports whether the CPUs that this node may use have no time to spare for a faster move.
+func (h *Host) AreCPUsBusy() bool {
+	load, err := h.cpus.MeasureLoad()
+	return err != nil || load > maxCPULoad
+}
 
 // latencySample holds the totals of the node that leads term.
 type latencySample struct {

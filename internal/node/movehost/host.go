@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 )
 
 const (
@@ -47,6 +48,7 @@ type Host struct {
 	newClient  ClientFactory
 	logger     *slog.Logger
 	lagTimeout time.Duration
+	cpus       affinity.LoadSampler
 
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -75,7 +77,7 @@ func (h *Host) Close() error {
 
 // RunMove serves adminapi.MovePath.
 func (h *Host) RunMove(ctx context.Context, request adminapi.MoveRequest) (adminapi.MoveProgress, error) {
-	move, err := h.startMove(request.ID, func() (mover.Plan, error) {
+	move, err := h.startMove(request.ID, request.MaxCopyDuration, func() (mover.Plan, error) {
 		document, err := h.node.DecodeDocument()
 		if err != nil {
 			return mover.Plan{}, err
@@ -113,14 +115,14 @@ func (h *Host) CompleteReleasedMove(id kv.MoveID) {
 		}
 		target := report.Move.Target
 		plan := mover.Plan{ID: id, Slots: report.Move.Slots, TargetShard: target.Shard, SourceEpoch: report.Epoch, TargetEpoch: target.Epoch}
-		if _, err := h.startMove(id, func() (mover.Plan, error) { return plan, nil }); err != nil {
+		if _, err := h.startMove(id, 0, func() (mover.Plan, error) { return plan, nil }); err != nil {
 			h.logger.Warn("cannot complete a released move", "move", id, "cause", err)
 		}
 	})
 }
 
 // startMove calls findPlan only if the host does not know id.
-func (h *Host) startMove(id kv.MoveID, findPlan func() (mover.Plan, error)) (*hostedMove, error) {
+func (h *Host) startMove(id kv.MoveID, maxCopyDuration time.Duration, findPlan func() (mover.Plan, error)) (*hostedMove, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if move := h.moves[id]; move != nil {
@@ -133,7 +135,7 @@ func (h *Host) startMove(id kv.MoveID, findPlan func() (mover.Plan, error)) (*ho
 	if err != nil {
 		return nil, err
 	}
-	move, err := h.newMove(plan)
+	move, err := h.newMove(plan, maxCopyDuration)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ type hostedMove struct {
 	pause         time.Duration
 }
 
-func (h *Host) newMove(plan mover.Plan) (m *hostedMove, err error) {
+func (h *Host) newMove(plan mover.Plan, maxCopyDuration time.Duration) (m *hostedMove, err error) {
 	m = &hostedMove{host: h, plan: plan, exportID: rand.Uint64(), ended: make(chan struct{})}
 	m.progress.Store(&adminapi.MoveProgress{})
 	view := h.node.GetView()
@@ -57,7 +57,11 @@ func (h *Host) newMove(plan mover.Plan) (m *hostedMove, err error) {
 	m.mover, err = mover.New(mover.Options{
 		Plan: plan, Source: localSource{meteredShard{source, m}}, Target: meteredShard{target, m},
 		ExportID: m.exportID, StallTimeout: minStallTimeout + 2*view.Timing.ElectionTimeout,
-		IsCongested: func() bool { return detector.observeLeaders(time.Now(), readSample(source), readSample(target)) },
+		MaxCopyDuration: maxCopyDuration, IsCongested: func() bool {
+			report, _ := target.GetLastReport()
+			isSlow := detector.observeLeaders(time.Now(), readSample(source), readSample(target))
+			return h.AreCPUsBusy() || report.AreCPUsBusy || isSlow
+		},
 	})
 	if err == nil {
 		m.cancellation, m.requestCancellation = context.WithCancelCause(h.ctx)

@@ -22,6 +22,8 @@ const (
 	// maxFailureCount is the number of cancelled attempts after which a plan gives up a move.
 	maxFailureCount = 10
 	offerInterval   = 2 * time.Second
+	// planCopyDuration is the time that the copies of a plan may take in all while they yield to clients.
+	planCopyDuration = time.Minute
 )
 
 // runMoves returns nil once the plan has no moves left. A shard takes part in one at a time.
@@ -32,7 +34,7 @@ func (e executor) runMoves(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, isBusy := make(chan result), map[int]bool{}
+	results, isBusy, firstPlan := make(chan result), map[int]bool{}, e.GetPlan()
 	for runningCount := 0; ; runningCount-- {
 		plan := e.GetPlan()
 		// The attempts of an earlier reconciler come first.
@@ -40,7 +42,7 @@ func (e executor) runMoves(ctx context.Context) (err error) {
 			if err == nil && runningCount < plan.Parallelism && !isBusy[move.SourceShard] && !isBusy[move.TargetShard] {
 				isBusy[move.SourceShard], isBusy[move.TargetShard] = true, true
 				runningCount++
-				go func() { results <- result{move, e.runAttempt(ctx, move)} }()
+				go func() { results <- result{move, e.runAttempt(ctx, move, computeCopyDuration(firstPlan, &move))} }()
 			}
 		}
 		if runningCount == 0 {
@@ -54,7 +56,26 @@ func (e executor) runMoves(ctx context.Context) (err error) {
 	}
 }
 
-func (e executor) runAttempt(ctx context.Context, planned configuration.Move) error {
+// computeCopyDuration returns the share of move in planCopyDuration, by its slots among those of its longest queue.
+func computeCopyDuration(plan *configuration.Plan, move *configuration.Move) time.Duration {
+	var totalCount, sourceCount, targetCount int
+	for _, other := range plan.Moves {
+		slotCount := other.Slots.CountSlots()
+		if totalCount += slotCount; other.InvolvesShard(move.SourceShard) {
+			sourceCount += slotCount
+		}
+		if other.InvolvesShard(move.TargetShard) {
+			targetCount += slotCount
+		}
+	}
+	slotCount := move.Slots.CountSlots()
+	return planCopyDuration * time.Duration(slotCount) / time.Duration(max(totalCount/plan.Parallelism, sourceCount, targetCount, slotCount))
+}
+
+func (e executor) runAttempt(ctx context.Context, planned configuration.Move, copyDuration time.Duration) error {
+	if planned.ID != 0 {
+		copyDuration = 0 // The attempt may run on a node of release 0.5.0.
+	}
 	if err := e.retryStep(ctx, planned.String(), func() error { return e.recordAttempt(ctx, &planned) }); err != nil {
 		return err
 	}
@@ -62,7 +83,7 @@ func (e executor) runAttempt(ctx context.Context, planned configuration.Move) er
 	if move == nil || move.ID == 0 {
 		return nil
 	}
-	a := attempt{executor: e, move: move, startTime: time.Now()}
+	a := attempt{executor: e, move: move, copyDuration: copyDuration, startTime: time.Now()}
 	if err := e.retryStep(ctx, move.String(), func() error { return a.pollMover(ctx) }); err != nil {
 		return err
 	}
@@ -110,8 +131,9 @@ func abandonMove(plan *configuration.Plan, move configuration.Move, cause string
 // attempt follows the mover of one ID.
 type attempt struct {
 	executor
-	move      *configuration.Move
-	startTime time.Time
+	move         *configuration.Move
+	startTime    time.Time
+	copyDuration time.Duration
 	// offerTime is when the nodes were last sent a document with the move, without which they refuse to begin it.
 	offerTime time.Time
 	// failedHostCount selects the host, together with the move.
@@ -122,7 +144,7 @@ type attempt struct {
 // pollMover returns nil once the attempt has an outcome, and otherwise describes its progress.
 func (a *attempt) pollMover(ctx context.Context) error {
 	client := a.GetClient()
-	plan, request := a.FindPlan(client.GetDocument()), adminapi.MoveRequest{ID: a.move.ID}
+	plan, request := a.FindPlan(client.GetDocument()), adminapi.MoveRequest{ID: a.move.ID, MaxCopyDuration: a.copyDuration}
 	if plan.FindMove(a.move.ID) == nil {
 		return nil
 	}

@@ -39,7 +39,7 @@ func (m *Move) convertExpiry(expiry raft.LogTime) raft.LogTime {
 
 func (s *State) importChunk(step *MoveStep) (isApplied bool) {
 	move := &s.slots.Move
-	if step.ExportID != move.ExportID && defect.Move != defect.ExportsMixed || step.Number != move.ChunkCount || decodeChunk(step.Data, move.checkRecord) != nil {
+	if step.ExportID != move.ExportID && defect.Move != defect.ExportsMixed || step.Number != move.ChunkCount || s.checkChunk(step.Data) != nil {
 		return false
 	}
 	// The chunk has just been decoded, and importRecord cannot fail.
@@ -48,6 +48,23 @@ func (s *State) importChunk(step *MoveStep) (isApplied bool) {
 		move.Phase, move.ReservedSize = PhaseFollowing, 0
 	}
 	return true
+}
+
+// checkChunk also prefetches the entries that its records will need.
+func (s *State) checkChunk(data []byte) error {
+	prefetcher := recordPrefetcher{state: s}
+	defer prefetcher.loadPending()
+	return decodeChunk(data, func(record *Record) error {
+		err := s.slots.Move.checkRecord(record)
+		switch {
+		case err != nil || record.Kind == recordScript:
+		case record.Kind == RecordRequest:
+			prefetcher.addRecord(record.Kind, record.stored.encoded)
+		default:
+			prefetcher.addRecord(record.Kind, record.stored.key)
+		}
+		return err
+	})
 }
 
 func (m *Move) checkRecord(record *Record) error {

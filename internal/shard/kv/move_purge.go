@@ -42,7 +42,7 @@ func (s *State) NeedsPurge() bool {
 // StepEndPurge once all steps of a pass have been applied. If some are lacking although none is in flight, it begins another
 // pass. It requires NeedsPurge.
 func (s *State) ContinuePurge(maxSize int, hasStepsInFlight bool) (step MoveStep, found bool) {
-	const visitCount = 2048
+	const visitCount = 512
 	t, scan := s.slots, &s.slots.purge
 	switch {
 	case scan.purgeNumber != t.PurgeNumber:
@@ -135,23 +135,32 @@ func findRecordSlot(kind RecordKind, name []byte) int {
 
 func (s *State) purgeRecords(data []byte) (isValid bool) {
 	delete(s.slots.purge.unapplied, xxhash.Sum64(data))
+	prefetcher := recordPrefetcher{state: s}
+	s.visitPurgedNames(data, prefetcher.addRecord)
+	prefetcher.loadPending()
+	return s.visitPurgedNames(data, s.purgeRecord)
+}
+
+func (s *State) visitPurgedNames(data []byte, visit func(kind RecordKind, name []byte)) (isValid bool) {
 	reader := wire.NewReader(data)
 	for reader.Len() > 0 {
-		kind, name := RecordKind(readByte(&reader)), reader.ReadBytes()
-		if reader.Err() != nil || !s.isPurged(kind, name) {
-			continue
-		}
-		if kind == RecordRequest {
-			s.requests.removeRequest(requestDigest(name))
-		} else if lookup := s.getTable(kind).findKey(name); lookup.isStored {
-			if kind == RecordHolds {
-				s.holds.holdCount -= len(s.holds.readEntries(&lookup.record))
-			}
-			s.copiedSize += len(lookup.record.value)
-			s.getTable(kind).removeRecord(&lookup)
+		if kind, name := RecordKind(readByte(&reader)), reader.ReadBytes(); reader.Err() == nil && s.isPurged(kind, name) {
+			visit(kind, name)
 		}
 	}
 	return reader.Err() == nil
+}
+
+func (s *State) purgeRecord(kind RecordKind, name []byte) {
+	if kind == RecordRequest {
+		s.requests.removeRequest(requestDigest(name))
+	} else if lookup := s.getTable(kind).findKey(name); lookup.isStored {
+		if kind == RecordHolds {
+			s.holds.holdCount -= len(s.holds.readEntries(&lookup.record))
+		}
+		s.copiedSize += len(lookup.record.value)
+		s.getTable(kind).removeRecord(&lookup)
+	}
 }
 
 func (t *slotTable) endPurge(purgeNumber uint64) (isApplied bool) {

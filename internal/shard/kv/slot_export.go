@@ -21,7 +21,7 @@ const (
 	// MaxExportBacklogSize bounds the effects that a SlotExport holds.
 	MaxExportBacklogSize = 64 << 20
 	// One call of ReadSlotExport visits exportScanSize bytes of records, which takes about a hundred microseconds.
-	exportScanSize = 96 << 10
+	exportScanSize = 64 << 10
 )
 
 // The errors of an export.

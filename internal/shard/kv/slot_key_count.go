@@ -99,13 +99,13 @@ func (s *State) updateSlotCounters() {
 	}
 }
 
-// continueSlotCounts works on the first incomplete pass for some tens of microseconds.
-func (t *keyTable) continueSlotCounts() (hasMore bool) {
-	const maxCellCount = 1024
-	return slices.ContainsFunc(t.slotCounters, func(counter *slotKeyCounter) bool { return !counter.continuePass(t, maxCellCount) })
+// ContinueSlotCounts works on the first incomplete pass for some tens of microseconds. Only a leader needs that.
+func (s *State) ContinueSlotCounts() (hasMore bool) {
+	const maxCellCount = 512
+	return slices.ContainsFunc(s.keys.slotCounters, func(counter *slotKeyCounter) bool { return !counter.continuePass(&s.keys, maxCellCount) })
 }
 
-// CountServedKeys is CountKeys for the served slots. If RunMaintenance has yet to count the others, each call continues that
+// CountServedKeys is CountKeys for the served slots. If ContinueSlotCounts has yet to count the others, each call continues that
 // for some milliseconds, and isKnown is false until it is complete. The caller must call CheckIntegrity.
 func (s *State) CountServedKeys() (keyCount int, isKnown bool) {
 	const maxCellCount = 1 << 16

@@ -90,7 +90,7 @@ func TestServedKeyCountIsUnknownUntilItsPassEnds(t *testing.T) {
 	m.transferOwnership()
 	_, isKnown := m.source.CountServedKeys()
 	require.False(t, isKnown)
-	for m.source.RunMaintenance() {
+	for m.source.ContinueSlotCounts() {
 		require.NoError(t, m.source.CheckIntegrity())
 	}
 	keyCount, isKnown := m.source.CountServedKeys()

@@ -238,7 +238,7 @@ func (s *State) GetDataHash() uint64 {
 func (s *State) RunMaintenance() (hasMore bool) {
 	const budget = 128
 	s.sweepExpired(budget)
-	if s.slots != nil && (s.raiseDeadlineBounds() || s.keys.continueSlotCounts()) {
+	if s.slots != nil && s.raiseDeadlineBounds() {
 		return true
 	}
 	return s.keys.needsSweep() || s.keys.needsRefill() || s.payments.needsSweep() || s.payments.needsRefill() ||

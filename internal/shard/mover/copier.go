@@ -55,8 +55,8 @@ func (m *Mover) openImport(source, target *Status) (delay time.Duration, err err
 	if err := m.openExport(); err != nil {
 		return retryDelay, err
 	}
-	m.copier.openStep.ReservedSize = estimateMoveSize(source)
-	m.pacer.expectedSize = m.copier.openStep.ReservedSize
+	m.copier.openStep.ReservedSize = estimateMoveSize(source, source.DataSize)
+	m.pacer.expectedSize = estimateMoveSize(source, source.DataSize+source.SealedSize)
 	return m.proposeToTarget(m.copier.openStep)
 }
 
@@ -167,6 +167,6 @@ func measureSteps(steps []kv.MoveStep) (size int) {
 }
 
 // estimateMoveSize assumes that all slots of the source have the same size. The target also checks its memory at each step.
-func estimateMoveSize(source *Status) int64 {
-	return source.DataSize * int64(source.Move.Slots.CountSlots()) / int64(source.ListSlots(kv.SlotServed).CountSlots())
+func estimateMoveSize(source *Status, shardSize int64) int64 {
+	return shardSize * int64(source.Move.Slots.CountSlots()) / int64(source.ListSlots(kv.SlotServed).CountSlots())
 }

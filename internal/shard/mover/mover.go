@@ -52,8 +52,9 @@ type Options struct {
 	ExportID uint64
 	// StallTimeout is the time without progress after which a move that is not released is cancelled.
 	StallTimeout time.Duration
-	// IsCongested reports whether the latency of the clients of either shard exceeds its target.
-	IsCongested func() bool
+	// IsCongested reports whether a faster copy would delay clients. It then lasts about MaxCopyDuration, which has a default.
+	IsCongested     func() bool
+	MaxCopyDuration time.Duration
 	// StepSize is the size of the records or effects in one step. It has a default.
 	StepSize int
 }
@@ -104,7 +105,7 @@ func New(options Options) (*Mover, error) {
 		return nil, err
 	}
 	options.StepSize = cmp.Or(options.StepSize, defaultStepSize)
-	return &Mover{options: options}, nil
+	return &Mover{options: options, pacer: pacer{maxDuration: cmp.Or(options.MaxCopyDuration, defaultCopyDuration)}}, nil
 }
 
 // Cancel makes AdvanceMove end the move, unless the source releases the slots first.

@@ -8,14 +8,12 @@ import (
 
 const (
 	// The bounds of the rate of one move, in bytes a second.
-	minRate, maxRate = 256 << 10, 64 << 20
-	// Whatever the clients' latency, a move keeps the rate that copies its size in maxCopyDuration, up to maxFloorRate.
+	minRate, maxRate = 512 << 10, 64 << 20
+	// Whatever the clients' latency, a move keeps the rate that copies its size in Options.MaxCopyDuration, up to maxFloorRate.
 	// On busy machines that latency is too high without any move.
-	maxCopyDuration, maxFloorRate = 15 * time.Second, 24 << 20
+	defaultCopyDuration, maxFloorRate = 15 * time.Second, 24 << 20
 	// It also keeps effectRateFactor times the rate of the writes to its slots, which a longer copy would only add to it.
 	effectRateFactor = 2
-	// The rate doubles in each round until the first congestion, and then rises by 1/riseDivisor.
-	riseDivisor = 8
 
 	// MaxRunSize bounds the data of one Target.ProposeRun, apart from its last step.
 	MaxRunSize = 4 << 20
@@ -27,12 +25,12 @@ const (
 )
 
 // pacer sets the rate at which the target's leader proposes the chunks, and the size of a run. It halves the rate after each
-// round that finds the clients' latency too high (journal/fast-slot-moves.md).
+// round with congestion, and otherwise adds half (journal/fast-slot-moves.md).
 type pacer struct {
 	rate int64
 	// expectedSize is an estimate of the whole copy, of which sentSize has been proposed.
 	expectedSize, sentSize int64
-	wasCongested           bool
+	maxDuration            time.Duration
 	// The last run had runSize bytes. Its round began at roundTime.
 	runSize             int
 	hasFailed, isUrgent bool
@@ -49,8 +47,8 @@ func (p *pacer) beginRound(now clock.Instant, effectSize int64) int {
 	effectRate := float64(effectSize) / max(now.Sub(p.startTime), time.Second).Seconds()
 	duration := max(0, now.Sub(p.roundTime))
 	p.roundTime = now
-	floor := max(max(p.expectedSize, p.sentSize)/int64(maxCopyDuration.Seconds()), int64(effectRateFactor*effectRate))
-	p.rate = max(p.rate, minRate, min(floor, maxFloorRate))
+	floor := max(float64(max(p.expectedSize, p.sentSize))/p.maxDuration.Seconds(), effectRateFactor*effectRate)
+	p.rate = max(p.rate, minRate, int64(min(floor, maxFloorRate)))
 	if p.hasFailed || duration > maxRoundDuration {
 		return max(1, p.runSize/2)
 	}
@@ -67,10 +65,8 @@ func (p *pacer) endRound(size int, hasFailed, isCongested, isUrgent bool) {
 	switch {
 	case isUrgent:
 	case hasFailed || isCongested:
-		p.rate, p.wasCongested = max(p.rate/2, minRate), true
-	case p.wasCongested:
-		p.rate = min(p.rate+p.rate/riseDivisor, maxRate)
+		p.rate = max(p.rate/2, minRate)
 	default:
-		p.rate = min(2*p.rate, maxRate)
+		p.rate = min(p.rate+p.rate/2, maxRate)
 	}
 }

@@ -13,13 +13,15 @@ type Status struct {
 	kv.SlotStatus
 	// DataSize is kv.State.GetDataSize.
 	DataSize int64
+	// SealedSize is that of the files of request IDs.
+	SealedSize int64 `json:",omitempty"`
 	// Timestamp is kv.State.GetTimestamp.
 	Timestamp kv.Timestamp `json:",omitempty"`
 }
 
 // NewStatus describes state. As after any read, the caller must call CheckIntegrity.
 func NewStatus(state *kv.State) Status {
-	return Status{SlotStatus: state.ExportSlotStatus(), DataSize: state.GetDataSize(), Timestamp: state.GetTimestamp()}
+	return Status{SlotStatus: state.ExportSlotStatus(), DataSize: state.GetDataSize(), SealedSize: state.GetSealedStatistics().DiskBytes, Timestamp: state.GetTimestamp()}
 }
 
 // Shard reaches the replicas of one shard. Its methods block. Any replica may answer a read, however stale it is.

@@ -18,6 +18,8 @@ const (
 	stepBurst, maxStepDelay = 2 * time.Millisecond, 250 * time.Millisecond
 	// stepRetryDelay follows the refusal of a step.
 	stepRetryDelay = 5 * time.Millisecond
+	// scanInterval separates the parts of a pass over all records, which then takes about a tenth of the event loop.
+	scanInterval = 300 * time.Microsecond
 	// purgeStepSize is the argument of kv.State.ContinuePurge.
 	purgeStepSize = 8 << 10
 	// defaultStepRate, in bytes a second, applies if no mover has stated a rate to this leader.
@@ -64,7 +66,20 @@ func (r *Replica) advanceMoves(now clock.Instant) clock.Instant {
 	if p := &r.slots; p.foundingEpoch != 0 && r.core.EndSeedPromise(now, p.foundingEpoch) {
 		p.foundingEpoch = 0
 	}
-	return min(r.advanceWriteLimit(now), r.advanceRun(now), r.advancePurge(now))
+	return min(r.advanceWriteLimit(now), r.advanceRun(now), r.advancePurge(now), r.advanceSlotCounts(now))
+}
+
+func (r *Replica) advanceSlotCounts(now clock.Instant) clock.Instant {
+	p := &r.slots
+	// A backward step of the clock must not postpone the pass.
+	if p.countTime = min(p.countTime, now.Add(scanInterval)); now < p.countTime {
+		return p.countTime
+	}
+	if !r.core.IsLeader() || !r.state.ContinueSlotCounts() {
+		return clock.Never
+	}
+	p.countTime = now.Add(scanInterval)
+	return p.countTime
 }
 
 // getStepTime returns clock.Never while the next step must wait for a commit.
@@ -139,7 +154,7 @@ func (r *Replica) advancePurge(now clock.Instant) clock.Instant {
 	if p.purgeStep == nil {
 		step, found := r.state.ContinuePurge(purgeStepSize, pacer.inFlightSize > 0)
 		if !found || !r.isStateIntact() {
-			pacer.dueTime = now.Add(backgroundStepInterval)
+			pacer.dueTime = now.Add(scanInterval)
 			return pacer.dueTime
 		}
 		p.purgeStep = &step

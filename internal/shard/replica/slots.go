@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/writepolicy"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // ErrImportTooLarge is the refusal of a step of an import for lack of memory. It was not executed.
@@ -29,6 +30,8 @@ type slotProposer struct {
 	// purgeStep, unless nil, awaits its admission. isPurgeEnding is true while a kv.StepEndPurge is in flight.
 	purgeStep     *kv.MoveStep
 	isPurgeEnding bool
+	// countTime is the earliest call of kv.State.ContinueSlotCounts.
+	countTime clock.Instant
 }
 
 // writeFunction adapts a function to WriteWaiter.

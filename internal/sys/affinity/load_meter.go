@@ -97,8 +97,13 @@ func parseIdleTime(text []byte, cpus *unix.CPUSet) (sample idleSample, err error
 }
 
 func (m *LoadMeter) addInterval(start, end idleSample) {
-	if start.cpuCount == end.cpuCount && end.cpuCount > 0 {
-		load := 1 - (end.idleSeconds-start.idleSeconds)/end.time.Sub(start.time).Seconds()/float64(end.cpuCount)
-		m.loadBits.Store(math.Float64bits((1-loadWeight)*m.getLoad() + loadWeight*min(max(load, 0), 1)))
+	if load, isKnown := computeLoad(start, end); isKnown {
+		m.loadBits.Store(math.Float64bits((1-loadWeight)*m.getLoad() + loadWeight*load))
 	}
+}
+
+// computeLoad returns the busy fraction of the CPUs between two samples.
+func computeLoad(start, end idleSample) (load float64, isKnown bool) {
+	load = 1 - (end.idleSeconds-start.idleSeconds)/end.time.Sub(start.time).Seconds()/float64(end.cpuCount)
+	return min(max(load, 0), 1), start.cpuCount == end.cpuCount && end.cpuCount > 0
 }
