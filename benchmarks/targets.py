@@ -23,7 +23,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, UsageSampler, compute_busy_cores, compute_process_cores
+from cluster import SYSTEMS, Cluster, UsageSampler, compute_busy_cores, compute_process_cores
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 PEAK_READ_RATE, PEAK_DEBIT_RATE = 400_000, 25_000
@@ -64,6 +64,9 @@ ROWS = {
     "client-10x": Row(2, 10, "--driver client", peak_factor=10, uses_gateways=False),
     # The Go client's routers and links on the generator's event loops, which need less CPU time than the client.
     "links-10x": Row(2, 10, peak_factor=10, uses_gateways=False),
+    # Cluster clients, which Valkey and leasekv without gateways serve too.
+    "nodes": Row(2, 6, "--direct", uses_gateways=False),
+    "nodes-4x": Row(2, 10, "--direct", peak_factor=4, uses_gateways=False),
     "writes-125k": Row(2, 10, "--write-rate 125000"),
     "hot-slot": Row(2, 10, "--hot-slot-fraction 0.333"),
     "bulk-load": Row(2, 10, bulk_flags="--key-prefix small: --keys 2000000 --value-size 100 --read-rate 0 --write-rate 800000 --write-timeout 1s"),
@@ -252,6 +255,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rows", nargs="+", choices=[*ROWS, "all"], metavar="row", help=f"all, or some of {', '.join(ROWS)}")
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the servers; the generator is always bin/leasekv")
+    parser.add_argument("--system", choices=SYSTEMS, default="leasekv", help="servers of the rows without TLS (see peers/README.md)")
     parser.add_argument("--rounds", type=int, default=1, help="number of passes over the rows")
     parser.add_argument("--flags", default="", help='further flags of each measured load, such as --flags="--duration 20s"')
     parser.add_argument("--generator-cpus", type=int, default=0, help="number of CPUs of the generator (default: the quarter that leasekv local leaves)")
@@ -267,7 +271,7 @@ def main() -> int:
     generator_cpus = list(range(arguments.generator_cpus or cpu_count // 4))
     server_cpu_count = cpu_count - arguments.generator_cpus if arguments.generator_cpus else 0
     measurements: dict[str, list[Measurement]] = {name: [] for name in (ROWS if "all" in arguments.rows else arguments.rows)}
-    for system, uses_tls in (("leasekv", False), ("leasekv-tls", True)):
+    for system, uses_tls in ((arguments.system, False), ("leasekv-tls", True)):
         if not (names := [name for name in measurements if ROWS[name].uses_tls == uses_tls]):
             continue
         with tempfile.TemporaryDirectory(prefix="leasekv-targets-") as directory:
