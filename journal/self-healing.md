@@ -37,4 +37,18 @@ The healer asks 320 nodes every 5 s, spread over half of that interval.
 
 ## Measurements
 
-MEASUREMENTS
+One run each, on one 32-vCPU host with a load average of 100 to 200 from other work, with `fast` and `replace_after` 30 s. `benchmarks/self_healing.py --machines 5 --spare` kills one supervisor beside the Go client's load, whose deadline is 2 s.
+
+| Cluster | The machine held | Until the plan | The plan took | Failed requests | Slowest debit |
+|---|---|---|---|---|---|
+| 22 shards; 10,000 reads/s and 2,000 debits/s | 22 nodes, 511 MiB | 34.4 s | 11.3 s | 0 of 620,600 | 1.04 s |
+| 4 shards; 25,000 and 1,560. The load began only after the kill | 4 nodes, 1,732 MiB | 34.3 s | 11.2 s | 0 of 569,855 | 0.37 s |
+
+A killed process refuses connections at once, whereas a dead machine is silent. In the simulator, each of a replacement's six queries then waited 2 s, so 12 s passed between a learner's catch-up and its promotion.
+With 250 ms for the replaced node, it is about 2 s.
+
+`leasekv chaos self-healing --shards 6 --duration 12m` passed with 2,000 reads/s and 200 debits/s, 109 faults and no failed request. The dead machines had no nodes 4 to 10 s after `replace_after`, in 12 rounds.
+
+Beside the binary of 0.5.0, with three machines and a spare upgraded, one not, and one dead, the repair began after the default 5 minutes, and the old machine followed it.
+The cluster simulator's first 59 runs with lasting losses had two violations: [a learner that was cut off](bugs/healing-waits-for-cut-off-learner.md), and an `EXECABORT` for a read under TLS.
+The second is presumably a retryable refusal of a queued command, which the workload ignored and now recognizes; that cause is not confirmed.
