@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
@@ -54,10 +55,10 @@ func (r *run) checkRecover() {
 			r.replaceMachine(m)
 		}
 	}
-	// It refuses while a replaced machine is still starting.
+	// While a replaced machine is still starting, it refuses, or recovers only the shards.
 	r.waitUntil("recover succeeds", func() bool {
-		_, isSuccess := r.executeCommand("recover", "--force", "--config", clusterFile)
-		return isSuccess
+		p, isSuccess := r.executeCommand("recover", "--force", "--config", clusterFile)
+		return isSuccess && !bytes.Contains(p.Output, []byte("may hold a newer revision"))
 	})
 	r.checkRepairedData("recover", r.chainLength)
 }
