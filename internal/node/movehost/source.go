@@ -8,8 +8,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/mover"
 )
 
-// maxScanDuration ends a batch of a move with few records in a large shard.
-const maxScanDuration = 100 * time.Millisecond
+const (
+	// maxScanDuration ends a batch of a move with few records in a large shard.
+	maxScanDuration = 100 * time.Millisecond
+	// A turn of the scan lasts as long as the wait for it, up to maxTurnDuration. Its speed then depends little on busy CPUs.
+	maxTurnDuration = 2 * time.Millisecond
+)
 
 var errLagging = errors.New("this node has not applied the start of the move")
 
@@ -57,21 +61,26 @@ func (e *localExport) ReadBatch(maxSize int) (kv.ExportBatch, error) {
 }
 
 // readMemory scans in steps, between which the event loop does its other work.
-func (e *localExport) readMemory(maxSize int) (batch kv.ExportBatch, err error) {
+func (e *localExport) readMemory(maxSize int) (kv.ExportBatch, error) {
+	var batch kv.ExportBatch
+	isComplete := false
 	for deadline := time.Now().Add(maxScanDuration); ; {
-		var next kv.ExportBatch
-		remainingSize := maxSize
-		if err := e.host.node.UseState(e.host.ctx, func(state *kv.State) (err error) {
-			next, err = state.ReadSlotExport(e.source, remainingSize)
-			return err
+		requestTime := time.Now()
+		if err := e.host.node.UseState(e.host.ctx, func(state *kv.State) error {
+			for turnEnd := time.Now().Add(min(time.Since(requestTime), maxTurnDuration)); ; {
+				next, err := state.ReadSlotExport(e.source, maxSize)
+				for _, step := range next.Steps {
+					maxSize, e.isScanned = maxSize-len(step.Data), e.isScanned || step.IsLast
+				}
+				next.Steps = append(batch.Steps, next.Steps...)
+				if batch, isComplete = next, e.isScanned || maxSize <= 0; isComplete || err != nil || !time.Now().Before(turnEnd) {
+					return err
+				}
+			}
 		}); err != nil {
-			return batch, err
+			return kv.ExportBatch{}, err
 		}
-		for _, step := range next.Steps {
-			maxSize, e.isScanned = maxSize-len(step.Data), e.isScanned || step.IsLast
-		}
-		next.Steps = append(batch.Steps, next.Steps...)
-		if batch = next; e.isScanned || maxSize <= 0 || time.Now().After(deadline) {
+		if isComplete || time.Now().After(deadline) {
 			return batch, nil
 		}
 	}

@@ -15,11 +15,12 @@ const (
 	// The steps in flight are at most minStepWindowSize, plus what their rate sends during a commit, up to maxWindowSize.
 	minStepWindowSize = 128 << 10
 	// A late step is made up for within stepBurst. No step delays the next for longer than maxStepDelay.
-	stepBurst, maxStepDelay = 2 * time.Millisecond, 250 * time.Millisecond
+	stepBurst, maxStepDelay = 10 * time.Millisecond, 250 * time.Millisecond
 	// stepRetryDelay follows the refusal of a step.
 	stepRetryDelay = 5 * time.Millisecond
 	// scanInterval separates the parts of a pass over all records, which then takes about a tenth of the event loop.
-	scanInterval = 300 * time.Microsecond
+	// Late parts are made up for within scanBurst, so that slow wake-ups do not prolong it.
+	scanInterval, scanBurst = 300 * time.Microsecond, 5 * time.Millisecond
 	// purgeStepSize is the argument of kv.State.ContinuePurge.
 	purgeStepSize = 8 << 10
 	// defaultStepRate, in bytes a second, applies if no mover has stated a rate to this leader.
@@ -78,7 +79,7 @@ func (r *Replica) advanceSlotCounts(now clock.Instant) clock.Instant {
 	if !r.core.IsLeader() || !r.state.ContinueSlotCounts() {
 		return clock.Never
 	}
-	p.countTime = now.Add(scanInterval)
+	p.countTime = max(p.countTime, now.Add(-scanBurst)).Add(scanInterval)
 	return p.countTime
 }
 
@@ -154,7 +155,7 @@ func (r *Replica) advancePurge(now clock.Instant) clock.Instant {
 	if p.purgeStep == nil {
 		step, found := r.state.ContinuePurge(purgeStepSize, pacer.inFlightSize > 0)
 		if !found || !r.isStateIntact() {
-			pacer.dueTime = now.Add(scanInterval)
+			pacer.dueTime = max(pacer.dueTime, now.Add(-scanBurst)).Add(scanInterval)
 			return pacer.dueTime
 		}
 		p.purgeStep = &step
