@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -38,8 +40,13 @@ type processExit struct {
 	hasLoaded bool
 }
 
+// isRepairedByRestart is also true after replica.ErrCorrupt, which a node can find in any entry that it applies during its start.
+func (e processExit) isRepairedByRestart() bool {
+	return e.wasSignaled || strings.HasPrefix(e.cause.Error(), replica.ErrCorrupt.Error())
+}
+
 // superviseNode keeps one node running until ctx is done. It returns earlier only if a voter
-// fails before the supervisor is ready.
+// fails before the supervisor is ready, and a restart cannot repair it.
 func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) error {
 	if err := fault.RemoveState(s.Directory.GetNodeDirectory(node.ID)); err != nil {
 		return adminclient.AnnotateError(node, err)
@@ -56,7 +63,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 		if ctx.Err() != nil {
 			break
 		}
-		if !exit.wasSignaled && !s.isReady.Load() && isVoter(s.discoverCluster(ctx), node) {
+		if !exit.isRepairedByRestart() && !s.isReady.Load() && isVoter(s.discoverCluster(ctx), node) {
 			return adminclient.AnnotateError(node, exit.cause)
 		}
 		s.recordFailure(processName{node.Machine, node.ID}, exit)
