@@ -30,19 +30,18 @@ func TestTargetWithoutMemoryIsRefusedBeforeAndDuringAMove(t *testing.T) {
 	require.Contains(t, c.requireFailure("shard", "move", "--key=b", "--to=1"), "nothing was changed: the target lacks the memory")
 
 	// A slot can also grow after the command's check.
+	var planID uint64
 	require.NoError(t, c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
 		if document.FindPlan(document.LastPlanID) == nil || document.FindPlan(document.LastPlanID).Command != "unchecked" {
 			moves := []configuration.Move{{Plan: mover.Plan{Slots: slot.Set{{First: 3300, Last: 3300}}, TargetShard: 1}}}
 			document.LastMoveID = max(document.LastMoveID, configuration.AdoptionID)
 			document.AddPlan(configuration.Plan{Kind: configuration.KindSlots, Command: "unchecked", Moves: moves, ShardCount: 3, PreviousShardCount: 3})
 		}
+		planID = document.LastPlanID
 		return nil
 	}))
 	c.waitForOutput(`incomplete .* unchecked`, "plan", "list")
-	require.NoError(t, c.openStore().UpdateDocument(testcluster.NewContext(t), func(document *configuration.Document) error {
-		require.Contains(t, document.FindPlan(document.LastPlanID).Error, "did not move slots 3300-3300 from shard 0 to 1: the target lacks the memory")
-		return nil
-	}))
+	require.Contains(t, c.requireFailure("plan", "wait", fmt.Sprint(planID)), "is incomplete: did not move slots 3300-3300 from shard 0 to 1: the target lacks the memory")
 	require.Regexp(t, `\n0 +25 .* 0-5460\n1 +25 .* 5461-10921\n`, c.requireSuccess("shard", "list"))
 	require.Equal(t, value, c.sendToOwner("", "GET", "{b}24"))
 	require.Equal(t, "OK", c.sendToOwner("", "SET", "{c}25", value))
