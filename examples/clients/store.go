@@ -1,5 +1,5 @@
 // Package clients reads and debits card limits through gateways, with go-redis or rueidis.
-// The directories node and python do the same for other libraries; see docs/clients.md.
+// The directories node and python do the same for other libraries; see README.md.
 package clients
 
 import (
