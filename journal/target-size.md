@@ -38,3 +38,10 @@ A limit divides the necessary CPU time among all vCPUs, at 0.3 us for a new key,
 
 The returning nodes lacked about 4 MB each, by calculation. But a leader kept only 2 MiB for a silent follower, so 93 of the 107 got a snapshot of about 700 MB.
 The nodes of a machine all built their second copies at the same time, and abandoned 265 transfers for lack of memory. The machines had as much as the manual asked for.
+
+## Questions for the next runs
+
+1. Do the bounded replay, the catch-up from the stored log, the host's schedule, pipelined moves, the bulk class and detours work across a network, on machines that are as full as the target's? A quarter of the cluster answers that: 16 shards on 12 machines.
+2. Why was the read p99 up to seven times that of a UDP echo?
+3. Which of plans, hints, links and `status` grows too fast with 256 shards on 100 machines?
+4. Are the targets met at the full size?
