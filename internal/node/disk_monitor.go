@@ -27,8 +27,8 @@ type diskMonitor struct {
 	logger   *slog.Logger
 	// writeBlock runs off the event loop, one call at a time.
 	writeBlock func() error
-	// onTestEnd must call advanceTest.
-	onTestEnd func()
+	// onChange must call advanceTest.
+	onChange func()
 
 	isTesting bool
 	// startTime and testErr describe the last test.
@@ -45,10 +45,11 @@ func (n *node) startDiskMonitor() error {
 	}
 	n.diskMonitor = &diskMonitor{
 		executor: n.executor, meter: n.meter, logger: n.logger,
-		writeBlock: newBlockWriter(n.options.DataDirectory), onTestEnd: advance, startTime: time.Now(),
+		writeBlock: newBlockWriter(n.options.DataDirectory), onChange: advance, startTime: time.Now(),
 	}
 	timer = n.loop.NewTimer(advance)
 	timer.Reset(diskTestInterval)
+	n.executor.BeforeRun = (&sharedWakeUp{node: n}).runPeriodicChecks
 	return nil
 }
 
@@ -57,9 +58,26 @@ func (m *diskMonitor) advanceTest(now time.Time) time.Duration {
 	if m.isTesting {
 		return maxSyncDuration
 	}
-	if delay := diskTestInterval - min(now.Sub(m.startTime), now.Sub(m.meter.syncEndTime)); delay > 0 {
+	if delay := m.getTestDelay(now); delay > 0 {
 		return delay
 	}
+	m.startTest(now)
+	return maxSyncDuration
+}
+
+func (m *diskMonitor) getTestDelay(now time.Time) time.Duration {
+	return diskTestInterval - min(now.Sub(m.startTime), now.Sub(m.meter.syncEndTime))
+}
+
+// startTestEarly starts a test that is due within maxAdvance.
+func (m *diskMonitor) startTestEarly(now time.Time, maxAdvance time.Duration) {
+	if !m.isTesting && m.getTestDelay(now) <= maxAdvance {
+		m.startTest(now)
+		m.onChange()
+	}
+}
+
+func (m *diskMonitor) startTest(now time.Time) {
 	m.isTesting, m.startTime = true, now
 	m.executor.Run(m.writeBlock, func(err error) {
 		if err != nil && m.testErr == nil {
@@ -67,9 +85,8 @@ func (m *diskMonitor) advanceTest(now time.Time) time.Duration {
 		}
 		m.isTesting, m.testErr = false, err
 		m.meter.conditions.recordDiskLatency(time.Since(now))
-		m.onTestEnd()
+		m.onChange()
 	})
-	return maxSyncDuration
 }
 
 // hasTestFailed ignores errors such as EMFILE and ENOSPC, which do not affect the log's preallocated segments.

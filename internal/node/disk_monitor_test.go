@@ -24,7 +24,7 @@ func (e *manualExecutor) Run(_ func() error, done func(error)) {
 
 func newManualDiskMonitor(now time.Time) (*diskMonitor, *manualExecutor) {
 	executor := &manualExecutor{}
-	return &diskMonitor{executor: executor, meter: newMeter(), logger: slog.New(slog.DiscardHandler), onTestEnd: func() {}, startTime: now}, executor
+	return &diskMonitor{executor: executor, meter: newMeter(), logger: slog.New(slog.DiscardHandler), onChange: func() {}, startTime: now}, executor
 }
 
 func TestDiskIsTestedOnlyWhileTheLogIsIdle(t *testing.T) {
@@ -66,4 +66,18 @@ func TestBlockWriterLeavesNoFile(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestDiskTestStartsEarlyOnlyIfItIsAlmostDue(t *testing.T) {
+	const maxAdvance = diskTestInterval / 10
+	now := time.Now()
+	monitor, executor := newManualDiskMonitor(now)
+	now = now.Add(diskTestInterval - maxAdvance)
+	monitor.startTestEarly(now.Add(-time.Millisecond), maxAdvance)
+	require.Empty(t, executor.callbacks)
+
+	monitor.startTestEarly(now, maxAdvance)
+	monitor.startTestEarly(now.Add(time.Minute), maxAdvance)
+	require.Len(t, executor.callbacks, 1)
+	require.True(t, monitor.isStalled(now.Add(maxSyncDuration)))
 }

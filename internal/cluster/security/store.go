@@ -146,6 +146,7 @@ func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger, onChange fu
 			return
 		case <-ticker.C:
 		case <-s.reloadRequests:
+			ticker.Reset(ReloadInterval)
 		}
 		if s.ReloadFiles(logger) {
 			onChange()

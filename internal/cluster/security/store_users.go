@@ -8,7 +8,7 @@ import "time"
 func (s *Store) SetUsers(content string) {
 	if previous := s.usersContent.Load(); previous == nil || *previous != content {
 		s.usersContent.Store(&content)
-		s.requestReload()
+		s.RequestReload()
 	}
 }
 
@@ -17,7 +17,7 @@ func (s *Store) SetUsers(content string) {
 func (s *Store) FollowUsersFile() error {
 	_, err := s.directory.ReadUsers()
 	if err == nil && s.usersContent.Swap(nil) != nil {
-		s.requestReload()
+		s.RequestReload()
 	}
 	return err
 }
@@ -25,13 +25,13 @@ func (s *Store) FollowUsersFile() error {
 // ConfirmUsersUntil admits the users until deadline. A new Store admits none.
 func (s *Store) ConfirmUsersUntil(deadline time.Time) {
 	s.usersDeadline.Store(&deadline)
-	s.requestReload()
+	s.RequestReload()
 }
 
 // ConfirmUsers is ConfirmUsersUntil without a deadline.
 func (s *Store) ConfirmUsers() {
 	if s.usersDeadline.Swap(nil) != nil {
-		s.requestReload()
+		s.RequestReload()
 	}
 }
 
@@ -40,7 +40,8 @@ func (s *Store) hasConfirmationExpired() bool {
 	return deadline != nil && time.Now().After(*deadline)
 }
 
-func (s *Store) requestReload() {
+// RequestReload makes WatchFiles reload at once.
+func (s *Store) RequestReload() {
 	select {
 	case s.reloadRequests <- struct{}{}:
 	default:

@@ -32,6 +32,8 @@ type Executor struct {
 	// writeGroup counts runSubmitter and the durable writes that run on goroutines.
 	writeGroup sync.WaitGroup
 
+	// BeforeRun is called on the loop by Run, and may call Run.
+	BeforeRun func()
 	// BeforeWrite is called, on any goroutine, just before the kernel starts a log write and sets the timestamps of
 	// its file. An injected fault or a frozen file system delays a write before that call, and a slow disk after it.
 	BeforeWrite func()
@@ -64,7 +66,7 @@ func NewExecutor(loop *eventloop.Loop) (*Executor, error) {
 	}
 	e := &Executor{
 		loop: loop, aio: aio, submitter: submitter, submitWrite: submitter.submitLateRequest,
-		BeforeWrite: func() {}, GetWriteDeadline: func() int64 { return 0 },
+		BeforeRun: func() {}, BeforeWrite: func() {}, GetWriteDeadline: func() int64 { return 0 },
 	}
 	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -79,6 +81,7 @@ func (e *Executor) Run(work func() error, done func(error)) {
 		e.stallOperation(func() { e.Run(work, done) })
 		return
 	}
+	e.BeforeRun()
 	delay := e.faults.Delay
 	go func() {
 		time.Sleep(delay)

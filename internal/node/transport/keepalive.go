@@ -15,15 +15,23 @@ const (
 
 // leaveIdleState must precede all output. A session is idle while its idleTimer is not scheduled.
 func (s *session) leaveIdleState() {
-	if !s.isClosed && !s.idleTimer.IsScheduled() {
-		s.conn.SetAckTimeout(s.transport.getAckTimeout())
-		s.idleTimer.Reset(keepAliveInterval)
+	if s.isClosed {
+		return
 	}
+	if !s.idleTimer.IsScheduled() {
+		s.conn.SetAckTimeout(s.transport.getAckTimeout())
+	}
+	s.scheduleIdleCheck()
+}
+
+// scheduleIdleCheck postpones the check, so a connection with heartbeats has none.
+func (s *session) scheduleIdleCheck() {
+	s.idleTimer.ResetWithin(keepAliveInterval/2, keepAliveInterval)
 }
 
 func (s *session) checkIdleState() {
 	if s.version == 0 || s.conn.HasUnacknowledgedOutput() {
-		s.idleTimer.Reset(keepAliveInterval)
+		s.scheduleIdleCheck()
 	} else {
 		s.conn.SetAckTimeout(idleAckTimeout)
 	}

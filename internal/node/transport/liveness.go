@@ -34,9 +34,14 @@ func (s *session) recordOutput() {
 
 func (s *session) recordInput() { s.liveness.isAwaitingInput, s.liveness.silentTickCount = false, 0 }
 
+// scheduleAck follows recordInput, so only the ack needs the timer. Output before it expires makes the next input restart it,
+// so a connection with heartbeats has no ticks.
 func (s *session) scheduleAck() {
+	if !s.liveness.isAckDue && s.version != 0 && !s.isClosed {
+		interval := s.transport.getTickInterval()
+		s.liveness.timer.ResetWithin(interval/2, interval)
+	}
 	s.liveness.isAckDue = true
-	s.scheduleTick()
 }
 
 func (s *session) scheduleTick() {

@@ -6,7 +6,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-const defaultFileCheckInterval = time.Second
+// defaultFileCheckInterval is just below the periods of the host's own checks, which can then share its wake-up.
+const defaultFileCheckInterval = 950 * time.Millisecond
 
 // advanceFileCheck starts Store.VerifyFiles if it is due, and returns when it next is.
 func (r *Replica) advanceFileCheck() clock.Instant {

@@ -85,7 +85,7 @@ func (c *Conn) SetAckTimeout(ackTimeout time.Duration) {
 }
 
 func setAckTimeout(fd int, ackTimeout time.Duration) error {
-	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds()))
+	return setTCPOption(fd, unix.TCP_USER_TIMEOUT, int32(ackTimeout.Milliseconds()))
 }
 
 // HasUnacknowledgedOutput reports whether the remote kernel may lack a part of the output.
@@ -93,6 +93,6 @@ func (c *Conn) HasUnacknowledgedOutput() bool {
 	if c.state == stateClosed || c.CountUnsent() > 0 {
 		return true
 	}
-	size, err := unix.IoctlGetUint32(c.fd, unix.SIOCOUTQ)
-	return err != nil || size > 0
+	size, errno := readQueueSize(c.fd, unix.SIOCOUTQ)
+	return errno != 0 || size > 0
 }

@@ -96,9 +96,22 @@ func sendBytes(fd int, buffer []byte) (int, unix.Errno) {
 
 // readSendQueueSize returns 0 after an error.
 func readSendQueueSize(fd int) int {
+	size, _ := readQueueSize(fd, unix.SIOCOUTQNSD)
+	return size
+}
+
+func readQueueSize(fd int, request uintptr) (int, unix.Errno) {
 	var size int32
-	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&size)))
-	return int(size)
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(&size)))
+	return int(size), errno
+}
+
+func setTCPOption(fd, option int, value int32) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, uintptr(option), uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func closeDescriptor(fd int) { _, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }

@@ -10,8 +10,9 @@ import (
 type Timer struct {
 	loop     *Loop
 	callback func()
-	deadline time.Duration
-	index    int // in Loop.timers, or -1
+	// The callback may run from earliestTime on, and wakes the loop at deadline.
+	earliestTime, deadline time.Duration
+	index                  int // in Loop.timers, or -1
 }
 
 // NewTimer returns a stopped timer.
@@ -20,10 +21,18 @@ func (l *Loop) NewTimer(callback func()) *Timer {
 }
 
 // Reset schedules the callback to run once after delay, in place of any earlier schedule.
-func (t *Timer) Reset(delay time.Duration) {
-	t.Stop()
-	t.deadline = readMonotonic() + max(delay, 1)
-	heap.Push(&t.loop.timers, t)
+func (t *Timer) Reset(delay time.Duration) { t.ResetWithin(delay, delay) }
+
+// ResetWithin is Reset with maxDelay, but an iteration that runs anyway after minDelay calls the callback if no timer
+// with an earlier deadline is still scheduled. That saves a wake-up (journal/node-cost.md).
+func (t *Timer) ResetWithin(minDelay, maxDelay time.Duration) {
+	now := readMonotonic()
+	t.earliestTime, t.deadline = now+max(min(minDelay, maxDelay), 1), now+max(maxDelay, 1)
+	if t.IsScheduled() {
+		heap.Fix(&t.loop.timers, t.index)
+	} else {
+		heap.Push(&t.loop.timers, t)
+	}
 }
 
 // Stop cancels the schedule, if there is one.
@@ -37,7 +46,7 @@ func (t *Timer) Stop() {
 func (t *Timer) IsScheduled() bool { return t.index >= 0 }
 
 func (l *Loop) runTimers(now time.Duration) {
-	for l.timers.getNextDeadline() <= now {
+	for len(l.timers) > 0 && l.timers[0].earliestTime <= now {
 		heap.Pop(&l.timers).(*Timer).callback()
 	}
 }
