@@ -75,7 +75,7 @@ func (s *Server) startLog() {
 		return
 	}
 	s.isCreating = true
-	log := &activeLog{members: map[int]member{}}
+	log := &activeLog{members: map[int]member{}, alarm: newCommitAlarm()}
 	fileSize := min(max(int64(s.links.CountMachineNodes())*fileSizePerNode, storage.DefaultSharedFileSize), maxFileSize)
 	s.executor.Run(func() error { return log.createFiles(s.options.Directory, fileSize, s.logger) }, func(err error) {
 		if s.isCreating = false; err != nil {
@@ -93,9 +93,6 @@ func (s *Server) startLog() {
 }
 
 func (l *activeLog) createFiles(directory string, fileSize int64, logger *slog.Logger) (err error) {
-	if err := l.alarm.openAlarm(); err != nil {
-		return err
-	}
 	l.earlierLogs = listLogs(directory)
 	removeUnusedLogs(l.earlierLogs, logger)
 	id := rand.Uint64() | 1
@@ -103,12 +100,11 @@ func (l *activeLog) createFiles(directory string, fileSize int64, logger *slog.L
 	if err != nil {
 		// On a full disk, the nodes need the space.
 		removeUnusedLog(filepath.Join(directory, storage.FormatSharedLogName(id)))
-		return errors.Join(err, l.alarm.file.Close())
 	}
-	return nil
+	return err
 }
 
-func (l *activeLog) closeFiles() error { return errors.Join(l.alarm.file.Close(), l.Close()) }
+func (l *activeLog) closeFiles() error { return errors.Join(l.alarm.closeTimers(), l.Close()) }
 
 func (l *activeLog) updateAlarm() {
 	now := clock.System{}.Now().Raw

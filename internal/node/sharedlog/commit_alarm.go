@@ -1,37 +1,71 @@
 package sharedlog
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// commitAlarm is a timerfd that all nodes watch. It expires at service.Service.UpdateStorageDeadline even if this process is paused.
+// maxNodesPerTimer is below the 100 watchers that Linux permits through three nested epoll sets, which an event loop
+// uses (journal/bugs/service-refused-the-101st-node.md).
+const maxNodesPerTimer = 64
+
+// commitAlarm is a set of timerfds, of which each node watches one. They expire at service.Service.UpdateStorageDeadline
+// even if this process is paused.
 type commitAlarm struct {
-	file     *os.File
-	deadline clock.Instant
+	timers       []*os.File
+	timersByNode map[raft.NodeID]*os.File
+	deadline     clock.Instant
 }
 
-func (a *commitAlarm) openAlarm() error {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	if err == nil {
-		a.file = os.NewFile(uintptr(fd), "commit alarm")
+func newCommitAlarm() commitAlarm {
+	return commitAlarm{timersByNode: map[raft.NodeID]*os.File{}, deadline: clock.Never}
+}
+
+// assignTimer returns the timerfd that node must watch.
+func (a *commitAlarm) assignTimer(node raft.NodeID, now clock.Instant) (*os.File, error) {
+	if timer := a.timersByNode[node]; timer != nil {
+		return timer, nil
 	}
-	return os.NewSyscallError("timerfd_create", err)
+	if len(a.timersByNode) == len(a.timers)*maxNodesPerTimer {
+		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+		if err != nil {
+			return nil, os.NewSyscallError("timerfd_create", err)
+		}
+		a.timers = append(a.timers, os.NewFile(uintptr(fd), "commit alarm"))
+		a.setTimers(now)
+	}
+	a.timersByNode[node] = a.timers[len(a.timers)-1]
+	return a.timersByNode[node], nil
 }
 
 // setDeadline disarms the alarm if deadline is clock.Never.
 func (a *commitAlarm) setDeadline(deadline, now clock.Instant) {
-	if deadline == a.deadline {
-		return
+	if deadline != a.deadline {
+		a.deadline = deadline
+		a.setTimers(now)
 	}
-	var timer unix.ItimerSpec
-	if a.deadline = deadline; deadline != clock.Never {
-		timer.Value = unix.NsecToTimespec(max(deadline.Sub(now).Nanoseconds(), 1))
+}
+
+func (a *commitAlarm) setTimers(now clock.Instant) {
+	var setting unix.ItimerSpec
+	if a.deadline != clock.Never {
+		setting.Value = unix.NsecToTimespec(max(a.deadline.Sub(now).Nanoseconds(), 1))
 	}
-	_ = unix.TimerfdSettime(int(a.file.Fd()), 0, &timer, nil) // It fails only for invalid arguments.
+	for _, timer := range a.timers {
+		_ = unix.TimerfdSettime(int(timer.Fd()), 0, &setting, nil) // It fails only for invalid arguments.
+	}
+}
+
+func (a *commitAlarm) closeTimers() (err error) {
+	for _, timer := range a.timers {
+		err = errors.Join(err, timer.Close())
+	}
+	return err
 }
 
 // replaceAlarm watches next instead of the alarm of the previous service.

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
 )
 
@@ -42,8 +43,13 @@ func (s *Server) sendLoad(conn *servicelink.Conn) {
 func (s *Server) offerLog(conn *servicelink.Conn) {
 	reference := s.active.GetReference()
 	s.runJob(func() error { return addUser(reference.Path, FormatNodeUser(conn.Node)) }, func() {
+		timer, err := s.active.alarm.assignTimer(conn.Node, clock.System{}.Now().Raw)
+		if err != nil {
+			s.handleFailure(err)
+			return
+		}
 		// A failure ends only that connection.
-		_ = conn.SendMessage(servicelink.Message{Kind: kindAlarm, Files: []*os.File{s.active.alarm.file}})
+		_ = conn.SendMessage(servicelink.Message{Kind: kindAlarm, Files: []*os.File{timer}})
 		_ = conn.SendMessage(servicelink.Message{Kind: kindLog, Payload: encodeReference(reference), Files: []*os.File{s.ownSignal}})
 	})
 }
