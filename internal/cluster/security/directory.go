@@ -80,9 +80,11 @@ func (d Directory) GetMachineSource(clusterID, name string) credentials.Source {
 		if err != nil {
 			return credentials.Credentials{}, err
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		store.ReloadFiles(slog.New(slog.DiscardHandler)) // The machine's nodes report an invalid file.
+		// Concurrent requests do not queue for a check each.
+		if mutex.TryLock() {
+			store.ReloadFiles(slog.New(slog.DiscardHandler)) // The machine's nodes report an invalid file.
+			mutex.Unlock()
+		}
 		return credentials.Credentials{TLS: store.GetState().Certificates.ClientPort}, nil
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +18,10 @@ import (
 const (
 	maxConcurrentCalls = 512
 	maxReportedErrors  = 5
+	// A first call costs milliseconds of CPU time for TLS, so hundreds at once would all exceed queryTimeout on a
+	// busy host (journal/shard-count.md). A call that has run for startDuration probably waits, and no longer counts.
+	startingCallsPerCPU = 16
+	startDuration       = 200 * time.Millisecond
 )
 
 // ForEachNode runs call for all nodes concurrently. The error names the nodes that failed.
@@ -34,11 +41,15 @@ func AnnotateError(node topology.Node, err error) error {
 }
 
 func runConcurrently(count int, call func(index int) error) error {
-	failures := make([]error, count)
+	failures, startingCalls := make([]error, count), make(chan struct{}, startingCallsPerCPU*runtime.GOMAXPROCS(0))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCalls)
 	for index := range count {
+		startingCalls <- struct{}{}
 		group.Go(func() error {
+			endStart := sync.OnceFunc(func() { <-startingCalls })
+			defer endStart()
+			defer time.AfterFunc(startDuration, endStart).Stop()
 			failures[index] = call(index)
 			return nil
 		})

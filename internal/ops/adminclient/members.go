@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -186,20 +188,39 @@ func (c *Client) FetchLayout(ctx context.Context, node topology.Node) (topology.
 func (c *Client) FetchListenHosts(ctx context.Context, nodes []topology.Node) map[string]string {
 	var mutex sync.Mutex
 	listenHosts := map[string]string{}
-	const sampleSize = 8
-	counts := map[string]int{}
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool {
-		counts[node.Machine]++
-		return counts[node.Machine] > sampleSize
-	})
-	_ = ForEachNode(nodes, func(node topology.Node) error { // A machine that is down has no entry.
-		layout, err := c.FetchLayout(ctx, node)
-		if own := layout.FindNode(node.ID); own != nil {
+	nodesByMachine := map[string][]topology.Node{}
+	for _, node := range nodes {
+		nodesByMachine[node.Machine] = append(nodesByMachine[node.Machine], node)
+	}
+	fetchListenHost := func(node topology.Node) bool { // A machine that is down has no entry.
+		layout, _ := c.FetchLayout(ctx, node)
+		own := layout.FindNode(node.ID)
+		if own != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
 			listenHosts[node.Machine] = own.ListenHost
 		}
-		return err
+		return own != nil
+	}
+	samples := slices.Collect(maps.Values(nodesByMachine))
+	_ = runConcurrently(len(samples), func(machineIndex int) error {
+		// The first node usually suffices. The others wait only briefly for it, so that a silent machine costs about one queryTimeout.
+		const sampleSize, hedgeDelay = 8, queryTimeout / 4
+		sample := samples[machineIndex][:min(len(samples[machineIndex]), sampleSize)]
+		firstContext, endFirstCall := context.WithTimeout(ctx, hedgeDelay)
+		defer endFirstCall()
+		var isKnown atomic.Bool
+		return runConcurrently(len(sample), func(index int) error {
+			if index == 0 {
+				defer endFirstCall()
+			} else {
+				<-firstContext.Done()
+			}
+			if !isKnown.Load() && fetchListenHost(sample[index]) {
+				isKnown.Store(true)
+			}
+			return nil
+		})
 	})
 	return listenHosts
 }
