@@ -31,6 +31,9 @@ const (
 // idle ones, such as those of many gateways, would exclude all other clients.
 const MaxKeptCount = MaxAuthenticatedCount * 3 / 4
 
+// MaxMachineCount further connections of machines stay open under Guard.KeepsMachines.
+const MaxMachineCount = 1024
+
 // handshakeInterval separates the starts of two handshakes, so that they cannot take a node's processors from its reads.
 const handshakeInterval = 2 * time.Millisecond
 
@@ -45,6 +48,10 @@ const UnconfirmedHeader = "Leasekv-Users-Unconfirmed"
 
 // Guard protects one server. It is safe for concurrent use.
 type Guard struct {
+	// KeepsMachines is for a server that every machine polls, which would otherwise need a handshake for each request
+	// (journal/shard-count.md). Set it before SecureServer.
+	KeepsMachines bool
+
 	store     *security.Store
 	logger    *slog.Logger
 	auditLog  *auditlog.Log
@@ -52,9 +59,10 @@ type Guard struct {
 	// handshakeSlot is a semaphore of capacity 1.
 	handshakeSlot chan struct{}
 
-	mutex         sync.Mutex // guards the fields below
-	pending       *admission.PendingSet[net.Conn]
-	authenticated map[net.Conn]bool
+	mutex   sync.Mutex // guards the fields below
+	pending *admission.PendingSet[net.Conn]
+	// machines holds those of KeepsMachines, and authenticated the others.
+	authenticated, machines map[net.Conn]bool
 	// cancelFunctions end the waits of each connection.
 	cancelFunctions map[net.Conn]context.CancelFunc
 	throttle        admission.Throttle
@@ -66,7 +74,8 @@ type connectionKey struct{}
 func New(store *security.Store, logger *slog.Logger) *Guard {
 	return &Guard{
 		store: store, logger: logger, auditLog: auditlog.NewLog(logger), handshakeSlot: make(chan struct{}, 1),
-		pending: admission.NewPendingSet[net.Conn](MaxPendingCount), authenticated: map[net.Conn]bool{}, cancelFunctions: map[net.Conn]context.CancelFunc{},
+		pending: admission.NewPendingSet[net.Conn](MaxPendingCount), authenticated: map[net.Conn]bool{}, machines: map[net.Conn]bool{},
+		cancelFunctions: map[net.Conn]context.CancelFunc{},
 	}
 }
 
@@ -114,6 +123,9 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 		return http.StatusUnauthorized, errNotAuthenticated
 	case actual < required:
 		return http.StatusForbidden, fmt.Errorf("this request needs the role %s, but the credentials have the role %s", required, actual)
+	case g.KeepsMachines && g.IsFromMachine(request) && g.admitMachine(request.Context()):
+		header.Del("Connection")
+		return http.StatusOK, nil
 	case !g.admitConnection(request.Context()):
 		return http.StatusServiceUnavailable, fmt.Errorf("this port has reached its limit of %d connections", MaxAuthenticatedCount)
 	}
@@ -190,9 +202,21 @@ func (g *Guard) trackConnection(connection net.Conn, state http.ConnState) {
 	case http.StateClosed:
 		g.pending.RemoveConnection(connection)
 		delete(g.authenticated, connection)
+		delete(g.machines, connection)
 		g.cancelFunctions[connection]()
 		delete(g.cancelFunctions, connection)
 	}
+}
+
+// admitMachine reports whether the connection of a request counts against MaxMachineCount.
+func (g *Guard) admitMachine(ctx context.Context) bool {
+	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.machines) < MaxMachineCount && g.pending.RemoveConnection(connection) {
+		g.machines[connection] = true
+	}
+	return g.machines[connection]
 }
 
 // admitConnection reports whether there is space for the connection of a request that has authenticated.
@@ -203,7 +227,7 @@ func (g *Guard) admitConnection(ctx context.Context) bool {
 	if len(g.authenticated) < MaxAuthenticatedCount && g.pending.RemoveConnection(connection) {
 		g.authenticated[connection] = true
 	}
-	return g.authenticated[connection]
+	return g.authenticated[connection] || g.machines[connection]
 }
 
 func (g *Guard) mayKeepConnection() bool {

@@ -52,12 +52,13 @@ func (c *Cluster) findMachinePort(name string, firstPort int) (port int, found b
 // listHostMachines returns the names of the machines of host in file order. If only one has nodes, it comes first,
 // because load balancers expect the successor of a retired machine on the configured ports. Machines on loopback keep their order.
 func (c *Cluster) listHostMachines(host string) (names []string) {
+	isLoopback := IsLoopback(host)
 	for _, machine := range c.Machines {
-		if machine.Host == host || IsLoopback(machine.Host) && IsLoopback(host) {
+		if machine.Host == host || isLoopback && IsLoopback(machine.Host) {
 			names = append(names, machine.Name)
 		}
 	}
-	if len(names) == 1 || IsLoopback(host) {
+	if len(names) == 1 || isLoopback {
 		return names
 	}
 	hasNodes := func(name string) bool { return HasMachine(c.Nodes, name) }

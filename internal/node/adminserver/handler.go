@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -32,6 +33,7 @@ func newHandler(options Options) *handler {
 	h := &handler{Options: options, routes: http.NewServeMux(), routeRoles: map[string]security.Role{}}
 	if options.Security != nil {
 		h.guard = httpguard.New(options.Security, options.Logger)
+		h.guard.KeepsMachines = configuration.IsGroupNode(options.Node.ID)
 	}
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.StatusPath, HandleQuery(h.getStatus))
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.SecurityPath, HandleQuery(h.getSecurityStatus))
