@@ -38,6 +38,17 @@ The table gives the highest shard divided by a lower bound, which is the mean or
 The first two runs ended at the test's limit of 1.6, so the means are not comparable with the third. The bound ignores that a shard with one very busy slot must either take more load or hold less data.
 A second rebalance moved nothing in any of the 40.
 
+We had overlooked the fixed cost of a move. Under the benchmark's Zipf load, that planner made 158 to 200 moves from 64 to 80 shards, most of them below 0.5 MiB.
+It now undoes small moves while no shard ends more than a tenth of the mean from its plan. That raised the mean of the worse ratio in the 40 clusters to 1.17, and left the worst at 1.56. For a model of that Zipf load:
+
+| Heavy from | Moves to 80 shards, and back | Largest of the 80, over the mean |
+|---|---|---|
+| **1/64** | 96, 95 | 1.14 |
+| 1/16 | 79, 88 | 1.26 |
+| 1/8 | 70, 77 | 1.26 |
+
+At 1.26 the largest shard would be no smaller than before the resize.
+
 One run on a busy host had 6 x 3 nodes, the Go client, 30,000 reads and 1,500 debits a second, and six keys with 60% of them. Two of those keys shared a shard.
 `shard top` took 56 ms. `shard rebalance` took 1.3 s, and lowered the busiest shard from 8,600 to 5,450 reads/s. No request failed, and no answer was wrong.
 

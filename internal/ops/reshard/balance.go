@@ -77,7 +77,10 @@ func planMoves(owned []slot.Set, usages *adminclient.SlotUsages, goal balanceGoa
 	}
 	b.shares, b.ordinary = computeShares(usages, movable, len(b.receivers))
 	heavy := slices.DeleteFunc(slices.Clone(movable), func(number int) bool { return !b.isHeavy(number) })
-	b.spreadLightSlots(slices.DeleteFunc(movable, b.isHeavy), b.placeHeavySlots(heavy))
+	hasOutliers := slices.ContainsFunc(movable, func(number int) bool { return b.shares[number] != b.ordinary })
+	if b.spreadLightSlots(slices.DeleteFunc(movable, b.isHeavy), b.placeHeavySlots(heavy)); hasOutliers {
+		b.dropSmallMoves()
+	}
 	if before, after := b.findPeak(b.sources), b.findPeak(b.targets); goal.needsImprovement && after[0] > (1-minImprovement)*before[0] && after[1] > (1-minImprovement)*before[1] {
 		return nil, nil
 	}
@@ -168,6 +171,33 @@ func subtractQuotas(lightWeights, heavyWeights, receivers []int) {
 	slices.SortStableFunc(receivers, func(left, right int) int { return lightWeights[right] - lightWeights[left] })
 	for rank, shard := range receivers {
 		lightWeights[shard] -= (total+len(receivers)-1-rank)/len(receivers) - heavyWeights[shard]
+	}
+}
+
+// dropSmallMoves undoes moves, from the smallest on, while that takes no shard further than minImprovement of the mean from its
+// plan. Each move has a fixed cost: passes over its source, a pause, and a new slot map on every node.
+func (b *balancer) dropSmallMoves() {
+	totals := map[[2]int]share{}
+	for number, source := range b.sources {
+		if route := [2]int{source, b.targets[number]}; route[0] != route[1] && slices.Contains(b.receivers, source) {
+			totals[route] = totals[route].addShare(b.shares[number])
+		}
+	}
+	routes := slices.SortedFunc(maps.Keys(totals), func(left, right [2]int) int {
+		return cmp.Or(cmp.Compare(totals[left].getMaximum(), totals[right].getMaximum()), slices.Compare(left[:], right[:]))
+	})
+	deviations, isDropped, limit := make([]share, b.ownerCount), map[[2]int]bool{}, minImprovement/float64(len(b.receivers))
+	for _, route := range routes {
+		total := totals[route]
+		source, target := deviations[route[0]].addShare(total), deviations[route[1]].addShare(share{-total[0], -total[1]})
+		if isDropped[route] = source.getMaximum() <= limit && min(target[0], target[1]) >= -limit; isDropped[route] {
+			deviations[route[0]], deviations[route[1]] = source, target
+		}
+	}
+	for number, source := range b.sources {
+		if isDropped[[2]int{source, b.targets[number]}] {
+			b.targets[number] = source
+		}
 	}
 }
 

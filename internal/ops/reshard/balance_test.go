@@ -151,3 +151,20 @@ func TestIsolatedSlotStaysAloneThroughGrowthAndShrinking(t *testing.T) {
 	_, err := planMoves(make([]slot.Set, 2), nil, balanceGoal{shardCount: 1, isolatedShards: []int{1}})
 	require.ErrorContains(t, err, "needed for isolated slots")
 }
+
+func TestResizeUnderZipfLoadNeedsFewMoves(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	usages := newOrdinaryUsages(random)
+	for rank := range 2000 {
+		usage := &usages[random.IntN(slot.Count)]
+		usage.ReadRate, usage.WriteRate = usage.ReadRate+45_000/float64(1+rank), usage.WriteRate+2800/float64(1+rank)
+	}
+	slots := slot.NewEvenMap(64)
+	for _, shardCount := range []int{80, 64} {
+		var moveCount int
+		slots, moveCount, _ = balanceMap(t, slots, usages, balanceGoal{shardCount: shardCount})
+		sizeRatio, loadRatio := computePeakRatios(slots, usages)
+		require.Less(t, moveCount, 110)
+		require.Less(t, max(sizeRatio, loadRatio), 1.2)
+	}
+}
