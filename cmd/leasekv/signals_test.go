@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -62,12 +63,11 @@ func installExecutable(t *testing.T, source, executable string) {
 	require.NoError(t, exec.Command("install", source, executable).Run())
 }
 
-// startInstalledMachine starts a supervisor from a copy of binary, which the test can replace.
-func startInstalledMachine(t *testing.T, binary string) (machine *supervisor.Process, executable string) {
+// startInstalledMachine starts a supervisor from a copy of the binary, which the test can replace.
+func startInstalledMachine(t *testing.T, d *deployment) (machine *supervisor.Process, executable string) {
 	t.Helper()
-	d := newDeployment(t)
 	executable = filepath.Join(d.directory, "leasekv")
-	installExecutable(t, binary, executable)
+	installExecutable(t, testcluster.GetBinary(t), executable)
 	machine, err := supervisor.StartCommand(exec.Command(executable,
 		"machine", "--config", d.clusterFile, "--name", "a", "--identity-dir", t.TempDir(), "--data-dir", filepath.Join(d.directory, "a")))
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func startInstalledMachine(t *testing.T, binary string) (machine *supervisor.Pro
 }
 
 func TestSIGUSR2DoesNotEndTheProgramThatAReloadExecutes(t *testing.T) {
-	machine, executable := startInstalledMachine(t, testcluster.GetBinary(t))
+	machine, executable := startInstalledMachine(t, newDeployment(t))
 	script, marker := filepath.Join(t.TempDir(), "script"), filepath.Join(t.TempDir(), "marker")
 
 	// Like a new release before the start of its Go runtime, the script has no handler. It also ends the gateway that it inherits.
@@ -95,7 +95,12 @@ func TestStopSignalEndsASupervisorWhoseReloadWaitsInExecve(t *testing.T) {
 	defer stop()
 	for _, stopSignal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP, syscall.SIGINT} {
 		t.Run(stopSignal.String(), func(t *testing.T) {
-			machine, executable := startInstalledMachine(t, testcluster.GetBinary(t))
+			// A supervisor can replace its gateway as soon as the file is new, which would break the lease before execve does.
+			d := newDeployment(t)
+			content, err := os.ReadFile(d.clusterFile)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(d.clusterFile, bytes.ReplaceAll(content, []byte("\ngateway_port ="), []byte("\n# gateway_port =")), 0o600))
+			machine, executable := startInstalledMachine(t, d)
 			installExecutable(t, testcluster.GetBinary(t), executable)
 			file, err := os.Open(executable)
 			require.NoError(t, err)
