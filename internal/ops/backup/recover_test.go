@@ -104,17 +104,14 @@ func TestEpochExceedsThoseOfTheMembersAndFollowsTheClock(t *testing.T) {
 	}
 }
 
-func TestOnlyASeedThatAcceptsDroppedMembersReceivesThem(t *testing.T) {
+func TestRemovedUnreachableMembersAreDropped(t *testing.T) {
 	seed, unreachable := newMember(2, 10, false), Member{Err: errors.New("connection refused")}
-	for isAccepted, expected := range map[bool][]raft.NodeID{true: {2, 3}, false: nil} {
-		seed.Inventory.AcceptsDroppedMembers = isAccepted
-		plan := planMembers([]Member{seed, unreachable, unreachable}, 3, RecoveryOptions{RemovesUnreachable: true})
-		var actual []raft.NodeID
-		for _, member := range plan.listDroppedMembers(plan.computeNextLayout(1)) {
-			actual = append(actual, member.ID)
-		}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("AcceptsDroppedMembers=%t: expected nodes %v, actual %v", isAccepted, expected, actual)
-		}
+	plan := planMembers([]Member{seed, unreachable, unreachable}, 3, RecoveryOptions{RemovesUnreachable: true})
+	var actual []raft.NodeID
+	for _, member := range plan.listDroppedMembers(plan.computeNextLayout(1)) {
+		actual = append(actual, member.ID)
+	}
+	if expected := []raft.NodeID{2, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("expected nodes %v, actual %v", expected, actual)
 	}
 }
