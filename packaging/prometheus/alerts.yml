@@ -199,11 +199,11 @@ groups:
           summary: "The configuration group has no leader, so members, settings and users cannot change."
 
       - alert: LeasekvSelfHealingBlocked
-        expr: max by (job, subject, reason) (leasekv_self_healing_waiting{reason!~"timer|drained|spread"}) == 1
+        expr: max by (job) (leasekv_self_healing_blocked) == 1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Self-healing waits for machine {{ $labels.subject }} ({{ $labels.reason }}); leasekv status has the details."
+          summary: "Self-healing cannot proceed; leasekv status says why."
 
       - alert: LeasekvSecurityReloadFailed
         expr: max by (job, machine) (leasekv_security_reload_failed) == 1

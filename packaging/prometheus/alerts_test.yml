@@ -341,15 +341,15 @@ tests:
             exp_annotations: {summary: "More than 1% of the writes that machine m1 leads take over 250 ms."}
   - interval: 30s
     input_series:
-      - {series: 'leasekv_self_healing_waiting{job="leasekv",machine="m1",subject="m2",reason="no_room"}', values: 1x40}
-      - {series: 'leasekv_self_healing_waiting{job="leasekv",machine="m1",subject="m3",reason="drained"}', values: 1x40}
+      - {series: 'leasekv_self_healing_blocked{job="leasekv",machine="m1"}', values: 1x40}
+      - {series: 'leasekv_self_healing_blocked{job="leasekv",machine="m2"}', values: 0x40}
     alert_rule_test:
       - {alertname: LeasekvSelfHealingBlocked, eval_time: 10m}
       - alertname: LeasekvSelfHealingBlocked
         eval_time: 18m
         exp_alerts:
-          - exp_labels: {job: leasekv, severity: warning, subject: m2, reason: no_room}
-            exp_annotations: {summary: "Self-healing waits for machine m2 (no_room); leasekv status has the details."}
+          - exp_labels: {job: leasekv, severity: warning}
+            exp_annotations: {summary: "Self-healing cannot proceed; leasekv status says why."}
   - interval: 30s
     input_series:
       - {series: 'leasekv_configuration_group_up{job="leasekv",machine="m1"}', values: 0x40}

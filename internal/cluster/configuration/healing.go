@@ -71,6 +71,11 @@ type HealingWait struct {
 	Description string     `json:"description"`
 }
 
+// NeedsOperator is false for the waits that are intended, however long they last.
+func (w HealingWait) NeedsOperator() bool {
+	return w.Reason != WaitTimer && w.Reason != WaitDrained && w.Reason != WaitSpread
+}
+
 var healingFields = wire.TaggedFields[Healing]{
 	wire.NewRepeatedField(1, func(h *Healing) *[]FailureTimer { return &h.Timers }, wire.TaggedFields[FailureTimer]{
 		wire.NewUintField(1, math.MaxUint32, func(t *FailureTimer) *raft.NodeID { return &t.Node }),

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
@@ -30,6 +31,7 @@ func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
 var (
 	configurationGroupUp = newGauge("configuration_group_up", "1 if the machine has heard of a leader of the configuration group within 10 s.")
 	healingPlans         = newGauge("self_healing_plans", "Running plans that self-healing has made.")
+	healingBlocked       = newGauge("self_healing_blocked", "1 if self-healing waits for another reason than timer, drained or spread.")
 	healingWaiting       = newGauge("self_healing_waiting", "Self-healing does not move nodes from or to the machine subject, for reason; always 1.", "subject", "reason")
 )
 
@@ -43,6 +45,7 @@ func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Col
 		if status.HasGroupLeader != nil {
 			writer.writeFlag(configurationGroupUp, *status.HasGroupLeader)
 			writer.writeValue(healingPlans, float64(status.HealingPlanCount))
+			writer.writeFlag(healingBlocked, slices.ContainsFunc(status.HealingWaits, configuration.HealingWait.NeedsOperator))
 		}
 		for _, wait := range status.HealingWaits {
 			writer.writeValue(healingWaiting, 1, wait.Machine, string(wait.Reason))
