@@ -47,10 +47,14 @@ func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay tim
 	if options.ReadMode != "" {
 		arguments = append(arguments, "--read-mode", options.ReadMode)
 	}
+	var environment []string
+	if options.sealsIDs {
+		environment = []string{sealingVariable}
+	}
 	c.Cluster, err = launcher.LaunchCluster(ctx, launcher.Options{
 		Executable: options.Executable, Directory: supervisor.Directory(filepath.Join(c.rootDirectory, "cluster")),
 		ShardCount: options.ShardCount, ReplicaCount: options.ReplicaCount, Profile: options.Profile, UsesTLS: options.UsesTLS, SeparatesCPUs: true,
-		Arguments: append(arguments, extraArguments...),
+		Arguments: append(arguments, extraArguments...), Environment: environment,
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.rootDirectory))
@@ -66,7 +70,7 @@ func (c *localCluster) applyEnvironment(ctx context.Context, environment []strin
 	if len(environment) == 0 {
 		return nil
 	}
-	c.Environment = environment
+	c.Environment = append(c.Environment, environment...)
 	if err := errors.Join(c.Process.Stop(), c.StartSupervisor()); err != nil {
 		return err
 	}

@@ -43,8 +43,8 @@ type Options struct {
 	shardDialInterval time.Duration
 	// acceptsQuorumReads lets any answer of a leader count for P5, for tests on a loaded host.
 	acceptsQuorumReads bool
-	// omitsPayments is that of the Scenario.
-	omitsPayments bool
+	// omitsPayments and sealsIDs are those of the Scenario.
+	omitsPayments, sealsIDs bool
 	// paymentGroupSize replaces maxPaymentCount where the search for a linearization must be short.
 	paymentGroupSize int
 
@@ -118,6 +118,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	if scenario.needsService && !supervisor.IsServiceEnabled(slices.Concat(os.Environ(), options.Environment)) {
 		options.Environment = append(slices.Clip(options.Environment), supervisor.ServiceVariable+"=1")
 	}
+	options.sealsIDs = scenario.sealsIDs()
 	local, err := startLocalCluster(ctx, &options, scenario.rebalanceDelay, scenario.localArguments...)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
@@ -137,6 +138,11 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 		start := &script{session: s, ctx: ctx}
 		if start.waitForGrants(s.cluster.GetMachineNames()); start.err != nil {
 			return start.err
+		}
+		if options.sealsIDs {
+			if waitForSealedIDs(start); start.err != nil {
+				return start.err
+			}
 		}
 		s.workload.areWritesPaused.Store(scenario.isIdle)
 		defer s.workload.areWritesPaused.Store(false)

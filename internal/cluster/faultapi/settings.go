@@ -11,6 +11,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// SealCostVariable names the environment variable that replaces kv.ComputeSealCost on a node that accepts faults.
+const SealCostVariable = "LEASEKV_SEAL_COST"
+
 // Limits of Settings.
 const (
 	MaxLinkRuleCount = 256
