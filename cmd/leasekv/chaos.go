@@ -59,7 +59,7 @@ func (f *chaosFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
 	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
 	flags.StringArrayVar(&options.Environment, "node-env", nil, "`NAME=VALUE` for the nodes' environment, applied after initialization")
-	flags.DurationVar(&options.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m (default 1h; for soak, 1/12 of --duration)")
+	flags.DurationVar(&options.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m (default 48h; for soak, 1/12 of --duration)")
 }
 
 // completeOptions applies the defaults that depend on the shard count, and validates the load.

@@ -92,7 +92,7 @@ func registerPlanFlags(flags *pflag.FlagSet, plan *topology.Plan) {
 	flags.IntVar(&plan.BasePort, "base-port", 0, fmt.Sprintf("start of a range of %d ports per node (default %d)", topology.PortsPerNode, topology.DefaultBasePort))
 	flags.StringVar(&plan.Profile, "profile", "", topology.ProfileUsage)
 	flags.StringVar(&plan.ReadMode, "read-mode", "", "lease, quorum (needs no clock bounds) or client-lease (quorum, except for clients that time the lease); the default depends on --profile")
-	flags.DurationVar(&plan.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m and 4 election timeouts (default 1h)")
+	flags.DurationVar(&plan.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m and 4 election timeouts (default 48h)")
 	flags.DurationVar(&plan.RebalanceDelay, "rebalance-delay", 0, "how long a preferred leader must be stable before leadership returns to it (default 30s)")
 	flags.Int64Var(&plan.FeedSizeMiB, "feed-size-mib", 0, fmt.Sprintf("change records that each shard retains (default %d)", topology.DefaultFeedSizeMiB))
 	flags.Int64Var(&plan.MemoryLimitMiB, "memory-limit-mib", 0, fmt.Sprintf("data of a shard from which writes that add data are refused (default and maximum %d)", topology.MaxMemoryLimitMiB))

@@ -27,7 +27,7 @@ func newSettingCommand() *cobra.Command {
 		Long: `Show and change the settings that init or adopt has taken from the cluster file. If one needs new
 processes, the machines restart their nodes one after another.
 profile=NAME stands for the timing and the read mode of that profile.`,
-		Example: "  leasekv setting set --seeds db1:8280 memory_limit_mib=4096 request_id_retention=24h\n  leasekv setting set --seeds db1:8280 profile=fast",
+		Example: "  leasekv setting set --seeds db1:8280 memory_limit_mib=4096 request_id_retention=168h\n  leasekv setting set --seeds db1:8280 profile=fast",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}

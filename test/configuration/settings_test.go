@@ -182,7 +182,7 @@ func TestEditOfTheClusterFileChangesNoSetting(t *testing.T) {
 	c.startMachines("m1", "m2")
 	testcluster.WaitForOutput(t, c.supervisors["m1"], "ignoring an edited setting")
 	for _, node := range c.getClient().GetCluster().Nodes {
-		c.waitForReply("1h0m0s", node.GetClientAddress(), "", "CONFIG", "GET", "request_id_retention")
+		c.waitForReply("48h0m0s", node.GetClientAddress(), "", "CONFIG", "GET", "request_id_retention")
 	}
 }
 

@@ -27,7 +27,7 @@ func TestChangeOfSettingsStartsFromThoseInEffect(t *testing.T) {
 }
 
 func TestAdoptionTakesTheRunningSettingsOnlyIfAllNodesAgree(t *testing.T) {
-	document, cluster := generateDocument(t, topology.Plan{})
+	document, cluster := generateDocument(t, topology.Plan{RequestIDRetention: time.Hour})
 	edited, err := cluster.WithSettings(topology.Settings{"request_id_retention": "24h"})
 	require.NoError(t, err)
 	getRetention := func(file *topology.Cluster) time.Duration {

@@ -27,7 +27,7 @@ const (
 	DefaultReplicaCount       = 5
 	DefaultBasePort           = 7000
 	DefaultRequestTimeout     = 1500 * time.Millisecond
-	DefaultRequestIDRetention = time.Hour
+	DefaultRequestIDRetention = 48 * time.Hour
 	DefaultRebalanceDelay     = 30 * time.Second
 )
 

@@ -13,6 +13,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
+// omittedRetention is that of a file without request_id_retention, which nodes of release 0.5.0 must read alike.
+const omittedRetention = time.Hour
+
 const formatVersion = 1
 
 // clusterFile is the TOML schema. Durations stay strings until buildCluster, so that a number
@@ -81,7 +84,7 @@ func newClusterFile(timing raft.Timing) clusterFile {
 	return clusterFile{
 		ReadMode:           ReadModeLease,
 		RequestTimeout:     DefaultRequestTimeout.String(),
-		RequestIDRetention: DefaultRequestIDRetention.String(),
+		RequestIDRetention: omittedRetention.String(),
 		RebalanceDelay:     DefaultRebalanceDelay.String(),
 		ReplaceAfter:       DefaultReplaceAfter.String(),
 		MemoryLimitMiB:     MaxMemoryLimitMiB,
