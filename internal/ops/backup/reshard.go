@@ -92,6 +92,9 @@ func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*k
 	if err := mergeRecords(ctx, state, cursors); err != nil {
 		return err
 	}
+	if err := state.SealMergedIDs(); err != nil {
+		return err
+	}
 	return consume(state, logTime)
 }
 

@@ -111,7 +111,14 @@ func (s *State) mergeRecord(record *Record) error {
 	if s.overwriteID(record, record.Time); !s.IsSealDue(maxSealCost) {
 		return nil
 	}
-	s.executeSealIDs(nil)
+	return s.SealMergedIDs()
+}
+
+// SealMergedIDs follows the last AddRecord. If that has seen sealed request IDs, it seals the rest, which may exceed the limit of their shard.
+func (s *State) SealMergedIDs() error {
+	if s.sealed.isMerging {
+		s.executeSealIDs(nil)
+	}
 	return s.WriteSealedSets()
 }
 

@@ -200,7 +200,8 @@ func TestMergedRecordsKeepTheNewestOfEachID(t *testing.T) {
 	for _, chunk := range readCompleteSnapshot(t, state) {
 		require.NoError(t, DecodeSnapshotChunk(chunk, func(record Record) error { return merged.AddRecord(&record) }))
 	}
-	enableSealing(merged)
+	require.NoError(t, enableSealing(merged).SealMergedIDs())
+	require.Zero(t, merged.GetSealCost())
 	require.Equal(t, StatusVoided, getStatus(merged, debit))
 	for number := range 300 {
 		checkResult(t, newApproval(99), applyCommand(t, merged, newDebit(formatKey(number), 1, "first")))
