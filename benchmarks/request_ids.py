@@ -24,7 +24,8 @@ from measure import PROGRAM_DIRECTORY, list_nodes, run_load
 from recovery import FILL_FLAGS, get_supervisor, wait_until_current
 
 KEY_COUNT, PROBE_COUNT = 100_000, 2000
-FILL_RATES = {"debit": 300_000, "authorize": 120_000}
+FILL_RATES = {"debit": 150_000, "authorize": 70_000}
+FILL_PHASE_SECONDS = 30
 
 
 class SmallCluster(Cluster):
@@ -67,6 +68,12 @@ def measure_latencies(cluster: Cluster, workload: str, seconds: int) -> None:
     time_debits(cluster, "repeated ID", "first")
 
 
+def fill_shard(cluster: Cluster, workload: str, id_count: int) -> None:
+    rate = FILL_RATES[workload]
+    while (missing_count := id_count - find_node(cluster, "leader")[1]["request_id_count"]) > 0:
+        run_phase(cluster, "fill", workload, f"{FILL_FLAGS} --write-rate {rate} --duration {min(missing_count // rate + 1, FILL_PHASE_SECONDS)}s")
+
+
 def measure_empty_node(cluster: Cluster) -> None:
     (replica, node), leader = find_node(cluster, "follower"), find_node(cluster, "leader")[0]
     # The paused supervisor cannot restart the node.
@@ -97,8 +104,7 @@ def main() -> None:
             time_debits(cluster, "first use", "first")
             measure_latencies(cluster, arguments.workload, 10)
             print_memory(cluster)
-            rate = FILL_RATES[arguments.workload]
-            run_phase(cluster, "fill", arguments.workload, f"{FILL_FLAGS} --write-rate {rate} --duration {arguments.id_count / rate}s")
+            fill_shard(cluster, arguments.workload, arguments.id_count)
             print_memory(cluster)
             return
         measure_latencies(cluster, arguments.workload, 10)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -69,6 +70,7 @@ type memberStatus struct {
 			Role                    raft.Role
 			LeasePromise            time.Duration `json:"lease_promise_ns"`
 			Divergences             []json.RawMessage
+			SealedIDs               kv.SealedStatistics `json:"sealed_ids"`
 		}
 	}
 }
@@ -88,7 +90,7 @@ type cluster struct {
 }
 
 // startCluster starts uninitialized machines that run binary, with the cluster file that it generates.
-func startCluster(t *testing.T, binary binaryPath) *cluster {
+func startCluster(t *testing.T, binary binaryPath, configFlags ...string) *cluster {
 	c := &cluster{
 		t: t, directory: t.TempDir(), supervisors: map[string]*supervisor.Process{},
 		basePort: testcluster.ReservePorts(t, shardCount*len(machineNames)),
@@ -96,7 +98,7 @@ func startCluster(t *testing.T, binary binaryPath) *cluster {
 	arguments := append([]string{
 		"config", "--shards", strconv.Itoa(shardCount), "--profile", "fast", "--rebalance-delay", "1h", "--base-port", strconv.Itoa(c.basePort),
 		"--read-mode", "lease", // Both releases read the file.
-	}, slices.Repeat([]string{"127.0.0.1"}, len(machineNames))...)
+	}, slices.Concat(configFlags, slices.Repeat([]string{"127.0.0.1"}, len(machineNames)))...)
 	content, err := exec.Command(string(binary), arguments...).Output()
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(c.getPath("cluster.toml"), content, 0o600))

@@ -117,7 +117,7 @@ func (f *File) allocateSummary(size int) (err error) {
 	if f.mapping, err = unix.Mmap(-1, 0, size+2*hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
 		return fmt.Errorf("map %d bytes for a filter of request IDs: %w", size, err)
 	}
-	start, hugeSize := -int(uintptr(unsafe.Pointer(&f.mapping[0])))&(hugePageSize-1), (size+hugePageSize/3)/hugePageSize*hugePageSize
+	start, hugeSize := -int(uintptr(unsafe.Pointer(&f.mapping[0])))&(hugePageSize-1), (size+hugePageSize/4)/hugePageSize*hugePageSize
 	f.memory = f.mapping[start:][:max(size, hugeSize)]
 	// These fail only on a kernel without huge pages.
 	_, _ = unix.Madvise(f.mapping, unix.MADV_NOHUGEPAGE), unix.Madvise(f.memory[:hugeSize], unix.MADV_HUGEPAGE)
