@@ -290,7 +290,7 @@ func (n *node) startReplica() error {
 		GetConnectionAge:      n.network.getConnectionAge,
 		FeedCapacity:          cluster.ComputeFeedCapacity(),
 		GetWallTime:           func() kv.WallTime { return kv.WallTime(time.Now().UnixMilli()) },
-		GetSealCost:           func() int64 { return kv.ComputeSealCost(n.members.view.Load().MemoryLimit) },
+		GetSealCost:           n.newSealCostSource(),
 		GetRetention:          func() time.Duration { return n.server.ComputeRetention() },
 	})
 	n.historyTracker = newHistoryTracker(n)
