@@ -73,3 +73,37 @@ func BenchmarkNewIDBesideAWeek(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWeekOfPayments seals weekRequestCount authorizations on three keys and captures. It needs 5 GB in the directory for temporary files.
+func BenchmarkWeekOfPayments(b *testing.B) {
+	const accountCount, retention = 100_000, 168 * time.Hour
+	for b.Loop() {
+		state := enableSealing(NewScratchState(func() (idfile.ScratchFile, error) { return vfs.CreateUnlinkedFile("") }))
+		var maxUsage int64
+		var sealDuration time.Duration
+		for number := range weekRequestCount / 2 {
+			state.AdvanceTime(raft.LogTime(retention / weekRequestCount * 2 * time.Duration(number)))
+			hold := newHold(number%accountCount, strconv.Itoa(number))
+			capture := newSettlement(OpCapture, hold)
+			hold.Retention, capture.Retention = retention, retention
+			checkEqual(b, "is approved", true, applyCommand(b, state, hold).IsApproved)
+			if applyCommand(b, state, capture); state.IsSealDue(maxSealCost) {
+				startTime := time.Now()
+				maxUsage = state.GetMemoryUsage() - state.keys.getMemoryUsage()
+				sealAndWrite(b, state)
+				sealDuration = max(sealDuration, time.Since(startTime))
+			}
+		}
+		statistics, startTime, restored := state.GetSealedStatistics(), time.Now(), NewState()
+		restored.SetIDDirectory(state.sealed.directory)
+		require.NoError(b, restored.RestoreChunks(takeSnapshot(state), nil))
+		b.ReportMetric(time.Since(startTime).Seconds(), "snapshot-and-load-s")
+		b.ReportMetric(sealDuration.Seconds(), "slowest-seal-s")
+		b.ReportMetric(float64(statistics.SetCount), "sets")
+		b.ReportMetric(float64(statistics.MemoryBytes)/1e6, "filter-MB")
+		b.ReportMetric(float64(maxUsage)/1e6, "MB-before-a-seal")
+		b.ReportMetric(float64(statistics.DiskBytes)/float64(statistics.IDCount), "disk-bytes/ID")
+		restored.Close()
+		state.Close()
+	}
+}
