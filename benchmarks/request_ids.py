@@ -14,10 +14,10 @@ import signal
 import socket
 import statistics
 import time
-import tomllib
 from pathlib import Path
 from typing import Any
 
+import tomllib
 from cluster import Cluster, read_process_file
 from growth import READ_RATE, WRITE_RATE, print_result
 from measure import PROGRAM_DIRECTORY, list_nodes, run_load

@@ -74,22 +74,37 @@ func BenchmarkNewIDBesideAWeek(b *testing.B) {
 	}
 }
 
-// BenchmarkWeekOfPayments seals weekRequestCount authorizations on three keys and captures. It needs 5 GB in the directory for temporary files.
+// encodeSamplePayments returns the records of an authorization on three keys and of its capture.
+func encodeSamplePayments(b *testing.B) (encoded [][]byte) {
+	state, hold := enableSealing(newTestState(b, 1)), newHold(1, "order")
+	commands := []*Command{hold, newSettlement(OpCapture, hold)}
+	for _, command := range commands {
+		applyCommand(b, state, command)
+	}
+	for _, command := range commands {
+		require.True(b, state.loadPayment(newRequestName(command.Keys[0], command.RequestID), &state.target))
+		encoded = append(encoded, appendPayment(nil, &state.target.payment, command.Keys[0]))
+	}
+	return encoded
+}
+
+// BenchmarkWeekOfPayments seals weekRequestCount copies of those under random digests. It needs 5 GB in the directory for temporary files.
 func BenchmarkWeekOfPayments(b *testing.B) {
-	const accountCount, retention = 100_000, 168 * time.Hour
+	const retention = 168 * time.Hour
+	samples, random := encodeSamplePayments(b), rand.New(rand.NewPCG(3, 4))
 	for b.Loop() {
 		state := enableSealing(NewScratchState(func() (idfile.ScratchFile, error) { return vfs.CreateUnlinkedFile("") }))
 		var maxUsage int64
 		var sealDuration time.Duration
-		for number := range weekRequestCount / 2 {
-			state.AdvanceTime(raft.LogTime(retention / weekRequestCount * 2 * time.Duration(number)))
-			hold := newHold(number%accountCount, strconv.Itoa(number))
-			capture := newSettlement(OpCapture, hold)
-			hold.Retention, capture.Retention = retention, retention
-			checkEqual(b, "is approved", true, applyCommand(b, state, hold).IsApproved)
-			if applyCommand(b, state, capture); state.IsSealDue(maxSealCost) {
+		var key paymentKey
+		for number := range weekRequestCount {
+			state.AdvanceTime(raft.LogTime(retention / weekRequestCount * time.Duration(number)))
+			binary.LittleEndian.PutUint64(key[:], random.Uint64())
+			binary.LittleEndian.PutUint64(key[8:], random.Uint64())
+			key[idfile.DigestSize] = byte(number)
+			if state.putPaymentRecord(key[:], samples[number%len(samples)], state.computeRequestExpiry(retention), false); state.IsSealDue(maxSealCost) {
 				startTime := time.Now()
-				maxUsage = state.GetMemoryUsage() - state.keys.getMemoryUsage()
+				maxUsage = state.GetMemoryUsage()
 				sealAndWrite(b, state)
 				sealDuration = max(sealDuration, time.Since(startTime))
 			}
