@@ -7,6 +7,8 @@
          a 64th of the peak load to each, also while holds expire, a machine returns empty, and the IDs expire
   copy   fills each shard like large, or with a share of that, and times exports and backups beside that load.
          It then times the restore of the last backup, and the import of one shard's share of the last export
+  resize fills each shard like copy, and adds a quarter of the shards and removes them beside that load, through the
+         gateways and then with the Go client
 """
 
 import argparse
@@ -98,13 +100,28 @@ def measure_large_shards(cluster: Cluster, flags: list[str]) -> None:
     print_steps(cluster, flags, "ids-expire: --duration 15s", "memory")
 
 
-def measure_copies(cluster: Cluster, flags: list[str], share: float, repeat_count: int) -> None:
-    count, output = cluster.shard_count, cluster.work_directory / "copies"
+def fill_share(cluster: Cluster, flags: list[str], share: float) -> list[str]:
+    """Returns the flags of a 64th of the peak load for each shard."""
+    count = cluster.shard_count
     flags = [*flags, *f"--keys {int(share * count * KEYS_PER_SHARD)} --read-rate {count * READ_RATE} --write-rate {count * WRITE_RATE}".split()]
     print_steps(cluster, flags, "preload")
     for name, workload, item_count, rate in ("holds", "--workload hold", HOLDS_PER_SHARD, 2 * HOLD_FILL_RATE), ("ids", "", IDS_PER_SHARD, 2 * ID_FILL_RATE):
         fill = f"--warm-up 0s --zipf 0 --hot-keys 0 --read-rate 100 --write-timeout 2m {workload}"
         fill_shards(cluster, flags, f"{name}: {fill} --write-rate {count * rate} --duration {share * item_count / rate:.1f}s")
+    return flags
+
+
+def measure_resizes(cluster: Cluster, flags: list[str], share: float, delay: str | None) -> None:
+    flags = fill_share(cluster, flags, share)
+    delay_links = [cluster.server_program, "fault", "link", "--all", "--direction=out", f"--delay={delay}", f"--data-dir={cluster.data_directory}"]
+    for step in "grow", "shrink", "grow/client: --driver client", "shrink/client: --driver client":
+        if delay is not None:
+            subprocess.run(delay_links, stdout=subprocess.DEVNULL, check=True)
+        print_steps(cluster, flags, step)
+
+
+def measure_copies(cluster: Cluster, flags: list[str], share: float, repeat_count: int) -> None:
+    flags, output = fill_share(cluster, flags, share), cluster.work_directory / "copies"
 
     def copy_cluster() -> None:
         os.sched_setaffinity(0, range(os.cpu_count() or 1))
@@ -132,12 +149,14 @@ def main() -> None:
         "grow": measure_growth,
         "large": measure_large_shards,
         "copy": lambda cluster, flags: measure_copies(cluster, flags, arguments.share, arguments.repeats),
+        "resize": lambda cluster, flags: measure_resizes(cluster, flags, arguments.share, arguments.delay),
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("experiment", choices=experiments)
     parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
     parser.add_argument("--shards", type=int, required=True)
-    parser.add_argument("--share", type=float, default=1, help="part of the full size of a shard, for copy")
+    parser.add_argument("--share", type=float, default=1, help="part of the full size of a shard, for copy and resize")
+    parser.add_argument("--delay", help="for resize, the delay of each message from the nodes that exist before a step, such as 1ms")
     parser.add_argument("--repeats", type=int, default=3, help="number of exports and of backups, for copy")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
@@ -146,9 +165,10 @@ def main() -> None:
         parser.error(f"--shards is {arguments.shards}, and must be at least 2")
     with tempfile.TemporaryDirectory(prefix="leasekv-growth-") as directory:
         cluster = Cluster("leasekv", arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
-        retention = "24h" if arguments.experiment == "copy" else f"{RETENTION_SECONDS}s"
+        retention = "24h" if arguments.experiment in ("copy", "resize") else f"{RETENTION_SECONDS}s"
+        server_flags = [f"--request-id-retention={retention}", *(["--enable-faults"] if arguments.delay else [])]
         try:
-            print(f"{cluster.shard_count} shards: ready in {cluster.start_servers(f'--request-id-retention={retention}'):.1f} s", flush=True)
+            print(f"{cluster.shard_count} shards: ready in {cluster.start_servers(*server_flags):.1f} s", flush=True)
             experiments[arguments.experiment](cluster, f"--keys 2000000 --warm-up 1s --duration 4s {arguments.flags}".split())
         finally:
             cluster.stop_servers()

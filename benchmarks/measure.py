@@ -263,8 +263,10 @@ def measure_resize(cluster: Cluster, flags: list[str], shard_count: int) -> str:
     if "the slots are spread" not in output:
         return f"INCOMPLETE: {output[-300:]}; {summary}"
     pauses = [int(pause) for pause in re.findall(r"paused for (\d+) ms", output)]
+    moves = [(float(size), float(seconds)) for size, seconds in re.findall(r"([\d.]+) MiB in ([\d.]+) s", output)]
+    rate = sum(size for size, _ in moves) / max(sum(seconds for _, seconds in moves), 0.1)
     return (
-        f"{shard_count} shards in {elapsed_seconds:.0f} s; {len(pauses)} moves, {output.count('starting again')} retried, "
+        f"{shard_count} shards in {elapsed_seconds:.0f} s; {len(moves)} moves at {rate:.1f} MiB/s, {output.count('starting again')} retried, "
         f"pause median/worst {statistics.median(pauses):.0f}/{max(pauses)}; "
         f"longest read/write {format_milliseconds(result['reads']['max_ns'], result['writes']['max_ns'])}; {summary}"
     )
