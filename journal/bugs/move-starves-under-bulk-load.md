@@ -12,7 +12,7 @@
 
 **Cause.** `followEffects` sent one step to the target, with at most 16 KiB of effects from at most 2,048 feed records of any slot, and waited for its commit. It released the slots only once one step held all missing effects. A source that wrote more during each commit stayed ahead, and nothing throttled its writes. Each step counted as progress, so the stall timeout did not end the move.
 
-**Fix.** No log entry changes its meaning, so it needs no feature version.
+**First fix.** No log entry changes its meaning, so it needs no feature version.
 
 - The mover doubles the number of reads in a step, up to 64, whenever the backlog has not shrunk. A move that catches up anyway keeps its small steps.
 - Once a step has reached the end of the feed, or the largest step falls behind, it proposes the release.
@@ -41,14 +41,21 @@ The throttled sender waits longer. One Go client sent debits at a fixed rate for
 
 A model checker measured the following on 4 shared CPUs, with a link delay of 15 ms, mostly in one run each. Its build also logged the steps.
 
-- A throttling lasted about 500 ms, in which 3 to 5 steps of 1 MiB committed. `TestMoveEndsUnderBulkLoad` therefore models 4. Its largest case fails with 3.
+- A throttling lasted about 500 ms, in which 3 to 5 steps of 1 MiB committed. The test of that time therefore modelled 4.
 - With 40,000 debits a second in the moving slots, the target's reads took at most 29 ms instead of 7 ms. The debits in the reserve defeated further releases, and the move ended after 10 throttlings and 13 s.
 - With 40 connections that sent 8 MB/s to the leader, the reserve was used up in each of 6 throttlings. Sequential debits of another slot took up to 566 ms instead of 84 ms.
 - After a kill of the mover's node, a kill or pause of the source's leader, and `plan cancel`, each during a throttling, the load regained its rate and no acknowledged write was missing.
 
-**Open.** The copy still sends 16 KiB in each commit, and the move starts again if the feed wraps before its end. Under a lag of well over 100 ms, the throttling can end before the next release arrives. A longer one would make writes time out. Both were shown only with the mover on bare states.
+**What stayed open.** The move started again if the feed wrapped before its end. Under a lag of well over 100 ms, the throttling could end before the next release arrived, and it delayed the writes of all slots.
 
-A target of 0.4.0 refuses a request body above 1 MiB, which is a step of about 768 KiB. The mover then alternates between 32 and 64 reads and proposes no release, so a load above 512 KiB for each step still starves the move, as on real nodes with 6 MB/s. The smaller steps were applied, archived and restored correctly.
-An attempt proposed the release after a failure of the largest step. In the model, that ended a move under 550 KB for each step only with a throttling of 8 steps, so it was dropped. A limit of 47 reads would slow every move that falls behind, and was not tried.
+**Second fix.** The [export keeps its own effects](../fast-slot-moves.md), a release reads only those of its slots, and the mover limits only the writes to those slots. One run each on a busy host, with a feed of 1 MiB and slots 0-6000 of 2 x 3 nodes:
 
-**Tests.** `TestMoveEndsUnderBulkLoad`, `TestShrinkingBacklogNeedsNoLargeStepAndNoThrottling`, `TestRefusedReleaseThrottlesBulkSendersForALimitedTime` and `TestThrottlingEndsWithTheExport`. Expected failures: `TestKnownIssueMoveFailsIfWritesDuringItsCopyExceedTheFeed`, `TestKnownIssueMoveDoesNotEndIfItsStepsOutlastTheThrottling`, `TestKnownIssueMoveFailsIfTheTargetRefusesTheLargestStep` and `TestKnownIssueThrottlingForAMoveDelaysWritesOfOtherSlots`.
+| Delay of each link | Load on the source | Move | Longest debit of a second client, at 200 a second |
+|---|---|---|---|
+| None | 4,000 values of 4 KiB a second | 1.4 s, for 21 MiB | 24 ms |
+| 100 ms | 15,000 debits a second | 11 s, for 12 MiB | 1.2 s |
+
+The second client had no failure. The generator of the bulk load dropped 7 and 6,739 requests at its own backlog limit.
+The second move first took 25 s: the lag counted as congestion, and the slow copy collected twice the effects. A copy now runs at least twice as fast as the writes to its slots.
+
+**Tests.** `TestMoveEndsUnderBulkLoadOnItsSlots`, `TestMoveLimitsNoWriteThatItCanFollow`, `TestReleaseDependsOnlyOnTheEffectsOfItsSlots` and `TestWriteLimitDelaysOnlyItsClassInTheMovingSlots`.
