@@ -39,7 +39,7 @@ func (p RouterPaths[P]) CheckRouter(router *routing.Router[P]) {
 		case !isOnPath:
 			route.Replace()
 		case isSilent:
-			if silence := route.GetNodeSilence(); silence >= followerDelay || silence >= routing.SuspicionTimeout && address == router.GetLeader() {
+			if silence := route.GetNodeSilence(); silence >= followerDelay || silence >= routing.SuspicionTimeout && router.MayLead(address) {
 				p.searchRelay(router, address)
 				p.searchRelay(router, gateway)
 			}

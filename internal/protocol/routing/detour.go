@@ -27,3 +27,9 @@ func (r *Router[P]) SetDetour(isDetour bool) {
 func (r *Router[P]) getMinChannelSilence() time.Duration {
 	return max(minChannelSilence, detourSilenceFactor*r.links.detourInterval)
 }
+
+// MayLead reports whether address is the last known leader, or one that a member has named since. A leader behind a cut
+// answers no probe, so it becomes the result of GetLeader only after it has a detour.
+func (r *Router[P]) MayLead(address string) bool {
+	return address == r.locator.leader || address == r.locator.namedLeader
+}

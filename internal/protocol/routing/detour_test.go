@@ -23,3 +23,22 @@ func TestLinkThroughARelayKeepsItsReadsThroughStalls(t *testing.T) {
 	s.pauseNode(&g.fakeNode, time.Second)
 	require.Less(t, s.getMaxLatency(s.runReads(500*time.Millisecond)...), 4*minCheckInterval)
 }
+
+// journal/bugs/new-leader-gets-late-detour.md describes the bug.
+func TestSilentNodeThatTheMembersNameMayLead(t *testing.T) {
+	for name, endTerm := range map[string]func(*fakeShard){"handover": func(*fakeShard) {}, "crash": func(s *fakeShard) { s.killNode(s.leader) }} {
+		s := newFakeShard(t, readDeadline)
+		s.runReads(MonitorInterval)
+		endTerm(s)
+		s.leader = s.nodes[1]
+		s.pauseNode(s.leader, time.Second)
+		s.submitRequest(DeduplicatedWrite)
+		s.advanceClock(SuspicionTimeout)
+		require.True(t, s.router.MayLead(s.nodes[1].address), name)
+		require.False(t, s.router.MayLead(s.nodes[2].address), name)
+
+		s.leader = s.nodes[2]
+		s.advanceClock(readDeadline)
+		require.False(t, s.router.MayLead(s.nodes[1].address), name)
+	}
+}

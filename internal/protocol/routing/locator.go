@@ -51,6 +51,8 @@ type Locator struct {
 	hasEnoughProbes   bool
 	earliestProbeTime time.Duration
 
+	// namedLeader is the target of the last redirect since a node answered as the leader.
+	namedLeader   string
 	redirect      string // the member to probe next, without a delay
 	followedCount int    // redirects followed since the last probe in rotation order
 	cursor        int
@@ -98,7 +100,7 @@ func (l *Locator) ReportFailure(address, redirect string) {
 	}
 	l.beginSearch()
 	l.isFailed = true
-	l.redirect = redirect
+	l.redirect, l.namedLeader = redirect, redirect
 	if redirect == "" {
 		l.redirect = address // the failure may be the connection's alone
 	}
@@ -138,9 +140,10 @@ func (l *Locator) EndProbe(address string, isLeader bool, redirect string) (hasC
 		return false
 	}
 	if isLeader {
-		l.leader, l.isFailed, l.isSuspected = address, false, false
+		l.leader, l.namedLeader, l.isFailed, l.isSuspected = address, "", false, false
 		return true
 	}
+	l.namedLeader = cmp.Or(redirect, l.namedLeader)
 	// Two nodes may name each other, so the chain of undelayed probes is bounded.
 	if redirect != "" && l.followedCount < 2 {
 		l.redirect = redirect
