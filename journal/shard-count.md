@@ -44,3 +44,36 @@ reply within 0.11 s. So the overload breaks no promise: only a sender that ignor
 
 In one run of 4 s, 256 shards had a read p99 of 12 ms and a write p99 of 45 ms, with a generator lag of 1.7 ms and a steal of 0.2. The servers used 19.6 of their 24 CPUs: the nodes 12.1, and the gateways 6.1.
 With 100 debits/s for each shard, nearly every debit is an entry and a wake-up of its own.
+The [cost of a node](node-cost.md) has later figures.
+
+## 256 shards on 102 machines
+
+Each machine had one vCPU and 12 or 13 nodes, with TLS and `fast`, behind tunnels in user space. That is the least that such a cluster can have: idle, it used 37% of each vCPU, of which the tunnel took 9, the nodes 9, the gateway 4 and the supervisor 3.
+The load was 10,000 reads and 1,280 debits a second, and twice that in the first run. Each cell is one run. No answer was wrong.
+
+| Command | At first | Calls start in steps | And the group keeps its connections |
+|---|---|---|---|
+| `init` | 26 s | 41 s | 23 s |
+| `status`: idle; under load | 1.3 s; 2.3 s, with hundreds of nodes falsely down during plans | 1.4 s; 3.1 s | 1.1 s; 3.3 s |
+| `user add` | 18 s, without the group's leader | The same | 6.7 s |
+| `setting set` | Not within 30 s | The same | 14 s |
+| `drain`, and `--undo` | No step in 4 minutes | No step in 2 minutes | 7.5 s, and 28 s |
+| `restart` of two or three machines | No step | No step | All nodes in 41 s, but the plan did not end within 2 more minutes |
+| `shard resize` by two or four | Refused | No step | **No step in 2 minutes** |
+| Self-healing, after 30 s | | | **No plan within 70 s**, beside those two |
+
+**Plans ended at 48 machines.** An admin port kept 48 connections open. Above that, each poll of a supervisor cost a node of the configuration group a TLS handshake, and so did each request of the reconciler. Those nodes now keep 1,024 more, for machines.
+
+**Wrong guess:** the reconciler's own bursts. Each plan asked 816 nodes for their listen hosts, 512 at a time, with a timeout of 2 s. It now asks one of each machine, and starts 16 calls for each CPU at a time. That alone changed nothing.
+
+**What still stands in the way** is that a plan asks every shard, from one machine: the end of a restart waits for all leaders, and a resize first searches for all of them at once. A supervisor stops its reconciler when its own node of the group misses one poll, and the next one begins again.
+We saw such a restart in one stack dump, and infer the rest. The end of a restart now asks only the shards that it has touched, which has not run at this size.
+
+| Part | Size | Growth |
+|---|---|---|
+| Links between nodes | 8 for each node | Constant |
+| Links between services | 40 for each machine | At most four for each node |
+| Hints | None while idle. A million messages and 28 MB from the start through 282 elections | An election crosses all 10,220 links. A node sends at most 20 rounds a second, which adds half to a machine's packets |
+| The document | 26 KB | Linear |
+| `status --json` | 10 MB, and 3 s of CPU time, with a handshake for each node | Linear |
+| A supervisor's poll | 29% of its time went into checking the machines' ports | Quadratic in the machines; it no longer parses an address for each pair |

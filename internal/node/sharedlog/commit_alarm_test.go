@@ -15,7 +15,7 @@ func TestEachExpiryOfTheAlarmWakesAllLoopsWithoutARead(t *testing.T) {
 	// Linux refuses the 101st loop that watches one timerfd.
 	const loopCount = 101
 	alarm := newCommitAlarm()
-	defer alarm.closeTimers()
+	defer func() { require.NoError(t, alarm.closeTimers()) }()
 	expiries := make(chan raft.NodeID, loopCount)
 	var expected []raft.NodeID
 	for node := range raft.NodeID(loopCount) {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,11 +24,19 @@ func (o *Operator) waitForLeaderAge(ctx context.Context, shard int, computeMinAg
 	}
 }
 
-// waitBeforeReturns waits for session.ComputeMinLeaderAgeForReturn in all shards at once.
-func (o *Operator) waitBeforeReturns(ctx context.Context, mustWait func(leader topology.Node) bool) {
-	var shards sync.WaitGroup
-	for shard := range o.GetCluster().ShardCount {
-		shards.Go(func() { o.waitForLeaderAge(ctx, shard, session.ComputeMinLeaderAgeForReturn, mustWait) })
+// waitBeforeReturns waits for session.ComputeMinLeaderAgeForReturn in all of shards at once.
+func (o *Operator) waitBeforeReturns(ctx context.Context, shards []int, mustWait func(leader topology.Node) bool) {
+	var waits sync.WaitGroup
+	for _, shard := range shards {
+		waits.Go(func() { o.waitForLeaderAge(ctx, shard, session.ComputeMinLeaderAgeForReturn, mustWait) })
 	}
-	shards.Wait()
+	waits.Wait()
+}
+
+func listShardsOfNodes(nodes []topology.Node) (shards []int) {
+	for _, node := range nodes {
+		shards = append(shards, node.Shard)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }

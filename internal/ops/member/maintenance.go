@@ -50,7 +50,7 @@ func (o *Operator) UndoDrain(ctx context.Context, name string) error {
 		return err
 	}
 	if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.IsDrained }) {
-		o.waitBeforeReturns(ctx, func(topology.Node) bool { return true }) // The plan can change any preferred leader.
+		o.waitBeforeReturns(ctx, listShardsOfNodes(o.GetCluster().Nodes), func(topology.Node) bool { return true }) // The plan can change any preferred leader.
 	}
 	return o.ApplyChange(ctx, func(plan *Plan) error { return plan.DrainMachine(name, false) })
 }
@@ -58,7 +58,7 @@ func (o *Operator) UndoDrain(ctx context.Context, name string) error {
 var errNoRedundancy = errors.New("it would lose its quorum")
 
 // RestartMachines restarts the nodes of the named machines, one machine at a time, and then returns
-// each shard to its preferred leader. A node's supervisor must start it again when it exits.
+// their shards to the preferred leaders. A node's supervisor must start it again when it exits.
 // It resumes an unfinished call for the same machines.
 func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 	nodes, err := o.listRestartedNodes(names)
@@ -110,10 +110,11 @@ func (o *Operator) restartMachine(ctx context.Context, name string, mark adminap
 	return o.waitForGateway(ctx, name)
 }
 
-// finishRestart returns each shard to its preferred leader, and removes the marks of nodes.
+// finishRestart returns the shards of nodes to their preferred leaders, and removes the marks of nodes.
 func (o *Operator) finishRestart(ctx context.Context, nodes []topology.Node) error {
-	o.waitBeforeReturns(ctx, func(leader topology.Node) bool { return leader.ID != o.GetCluster().GetPreferredLeader(leader.Shard) })
-	if err := o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership); err != nil {
+	shards := listShardsOfNodes(nodes)
+	o.waitBeforeReturns(ctx, shards, func(leader topology.Node) bool { return leader.ID != o.GetCluster().GetPreferredLeader(leader.Shard) })
+	if err := o.runLimited(ctx, len(shards), func(ctx context.Context, index int) error { return o.returnLeadership(ctx, shards[index]) }); err != nil {
 		return err
 	}
 	o.setRestartMarks(ctx, nodes, adminapi.RestartMark{})
