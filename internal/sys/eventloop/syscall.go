@@ -1,13 +1,13 @@
 package eventloop
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/blocking"
 )
 
 // The calls in this file bypass the Go scheduler: an ordinary system call wakes the runtime's
@@ -30,6 +30,10 @@ func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (in
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(epollFD), uintptr(unsafe.Pointer(&events[0])),
 		uintptr(len(events)), uintptr(unsafe.Pointer(timespec)), 0, 0)
+	return convertEpollResult(count, errno)
+}
+
+func convertEpollResult(count uintptr, errno unix.Errno) (int, error) {
 	switch errno {
 	case 0:
 		return int(count), nil
@@ -39,13 +43,18 @@ func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (in
 	return 0, fmt.Errorf("epoll_pwait2 (requires Linux 5.11): %w", errno)
 }
 
-// blockInEpoll is waitEpoll without a timeout, as an ordinary system call.
+// blockInEpoll is waitEpoll without a timeout, and releases the goroutine's processor. events must be on the heap.
 func blockInEpoll(epollFD int, events []unix.EpollEvent) (int, error) {
-	count, err := unix.EpollWait(epollFD, events, -1)
-	if errors.Is(err, unix.EINTR) {
-		return 0, nil
-	}
-	return count, os.NewSyscallError("epoll_wait", err)
+	return convertEpollResult(callBlockingEpoll(epollFD, &events[0], len(events)))
+}
+
+//go:nosplit
+//go:noinline
+func callBlockingEpoll(epollFD int, events *unix.EpollEvent, maxCount int) (count uintptr, errno unix.Errno) {
+	blocking.EnterSyscall()
+	count, _, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(epollFD), uintptr(unsafe.Pointer(events)), uintptr(maxCount), 0, 0, 0)
+	blocking.ExitSyscall()
+	return count, errno
 }
 
 // sleepRaw returns early if a signal interrupts it.
