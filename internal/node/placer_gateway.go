@@ -6,9 +6,9 @@ import "github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 // host's load. Above them, the leaders need the CPUs. It returns to leaving them at half of those rates.
 const maxYieldingReadRate, maxYieldingHostLoad = 400, 80_000
 
-// newGatewayFollower returns a function that takes those rates, and gives a leader the CPUs that its gateway has selected.
+// newGatewayFollower returns a function that takes those rates, and gives the node the CPUs that its gateway has selected.
 func (p *placer) newGatewayFollower() func(readRate, hostLoad float64) {
-	allLeaderCPUs := p.leaderCPUs
+	allLeaderCPUs, allFollowerCPUs := p.leaderCPUs, p.followerCPUs
 	var usage float64
 	return func(readRate, hostLoad float64) {
 		const smoothing = 8
@@ -22,7 +22,8 @@ func (p *placer) newGatewayFollower() func(readRate, hostLoad float64) {
 		if cpus == p.leaderCPUs {
 			return
 		}
-		if p.leaderCPUs = cpus; p.currentCPUs == &p.leaderCPUs {
+		previous := *p.currentCPUs
+		if p.leaderCPUs, p.followerCPUs = cpus, affinity.SelectFollowerCPUs(allFollowerCPUs, cpus); *p.currentCPUs != previous {
 			if err := affinity.ConfineProcess(p.currentCPUs); err != nil {
 				p.node.logger.Warn("the node stays on its previous CPUs", "error", err)
 			}

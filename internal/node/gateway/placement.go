@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -69,8 +68,9 @@ func (g *gateway) runService(ctx context.Context) error {
 func (g *gateway) placeThreads(ctx context.Context) {
 	share := g.options.CPUShare
 	busyTimes := make([]time.Time, len(g.workers))
-	areBusy, wereBusy := make([]bool, len(busyTimes)), make([]bool, len(busyTimes))
+	areBusy := make([]bool, len(busyTimes))
 	var highRateTime time.Time
+	var appliedPlan affinity.Plan
 	for previousCount, previousTime := uint64(0), time.Now(); len(share.ListLoopCPUs()) > 0 && ctx.Err() == nil; {
 		clock.SleepUntilDone(ctx, placementInterval)
 		now, writeCount := time.Now(), g.sumNodeWork()
@@ -79,14 +79,13 @@ func (g *gateway) placeThreads(ctx context.Context) {
 		}
 		previousCount, previousTime = writeCount, now
 		for index := range busyTimes {
-			if fraction := g.workers[index].published.Load().load.busyFraction; fraction >= minBusyFraction || wereBusy[index] && 2*fraction >= minBusyFraction {
+			if fraction := g.workers[index].published.Load().load.busyFraction; fraction >= minBusyFraction || areBusy[index] && 2*fraction >= minBusyFraction {
 				busyTimes[index] = now
 			}
-			areBusy[index] = now.Sub(busyTimes[index]) < releaseDelay && now.Sub(highRateTime) >= highRateDelay
+			areBusy[index] = now.Sub(busyTimes[index]) < releaseDelay
 		}
-		if !slices.Equal(areBusy, wereBusy) {
-			copy(wereBusy, areBusy)
-			plan := share.PlanCPUs(areBusy)
+		if plan := share.PlanCPUs(areBusy, now.Sub(highRateTime) >= highRateDelay); plan != appliedPlan {
+			appliedPlan = plan
 			g.threads.areCPUsReserved.Store(plan.OtherCPUs != share.CPUs)
 			if err := g.applyPlan(plan); err != nil {
 				g.options.Logger.Warn("the gateway's threads stay on their previous CPUs", "error", err)
@@ -112,6 +111,17 @@ func (g *gateway) applyPlan(plan affinity.Plan) error {
 	if service := g.threads.service.Load(); service != nil {
 		if err := service.SetCPUs(plan.ServiceCPUs); err != nil {
 			return err
+		}
+	}
+	loopCPUs := g.options.CPUShare.ListLoopCPUs()
+	for index, w := range g.workers {
+		if thread, cpus := w.thread.Load(), g.options.CPUShare.CPUs; thread != nil {
+			if !plan.AreLoopsUnpinned {
+				cpus = affinity.NewSingleCPU(loopCPUs[index])
+			}
+			if err := thread.SetCPUs(cpus); err != nil {
+				return err
+			}
 		}
 	}
 	return affinity.ConfineProcess(&plan.OtherCPUs)

@@ -23,19 +23,27 @@ func (s Share) ListLoopCPUs() (selected []int) {
 	return selected
 }
 
-// Plan holds the CPUs of the threads that are not pinned to one of Share.ListLoopCPUs.
+// Plan holds the CPUs of a gateway's threads and of its machine's leaders.
 type Plan struct {
 	// OtherCPUs are for the gateway's disk writes and the Go runtime.
 	LeaderCPUs, ServiceCPUs, OtherCPUs unix.CPUSet
+	// AreLoopsUnpinned replaces Share.ListLoopCPUs with all CPUs.
+	AreLoopsUnpinned bool
 }
 
-// PlanCPUs takes whether each of the first loops is busy, and keeps the other threads off the CPUs of those loops in all gateways.
-// The service gets the last loop's CPU while that is free. Nothing is reserved if a busy loop of any gateway has no CPU of its
-// own, because it would starve among the other threads.
-func (s Share) PlanCPUs(areBusy []bool) Plan {
+// PlanCPUs takes whether each of the first loops is busy. If mayReserve, it keeps the other threads off the CPUs of those loops in
+// all gateways, and the service gets the last loop's CPU while that is free. Nothing is pinned or reserved if a busy loop of any
+// gateway has no CPU of its own: the busiest CPU would then set the rate of all (journal/gateway-capacity.md).
+func (s Share) PlanCPUs(areBusy []bool, mayReserve bool) Plan {
 	leaderCPUs, followerCPUs := SplitByRole(s.CPUs)
-	plan, numbers, ownCPUs := Plan{leaderCPUs, s.CPUs, s.CPUs}, ListCPUs(leaderCPUs), s.ListLoopCPUs()
+	plan, numbers, ownCPUs := Plan{leaderCPUs, s.CPUs, s.CPUs, false}, ListCPUs(leaderCPUs), s.ListLoopCPUs()
 	if pinnedCount := len(numbers) / s.GatewayCount; slices.Contains(areBusy[min(pinnedCount, len(areBusy)):], true) {
+		return Plan{s.CPUs, s.CPUs, s.CPUs, true}
+	}
+	if !mayReserve {
+		if slices.Contains(areBusy[1:], true) {
+			plan.LeaderCPUs = s.CPUs
+		}
 		return plan
 	}
 	reserveCPUs := func(loopIndex int) {
@@ -61,5 +69,20 @@ func (s Share) PlanCPUs(areBusy []bool) Plan {
 			plan.LeaderCPUs.Set(cpu)
 		}
 	}
+	// Five services that would wait among all nodes get three CPUs, if the nodes keep twice as many.
+	if count := (3*s.GatewayCount + 4) / 5; plan.ServiceCPUs == plan.LeaderCPUs && plan.LeaderCPUs.Count() >= 3*count {
+		plan.ServiceCPUs, plan.LeaderCPUs = SplitCPUs(plan.LeaderCPUs, count)
+	}
 	return plan
+}
+
+// SelectFollowerCPUs returns the part of followerCPUs that a Plan with leaderCPUs leaves to followers.
+func SelectFollowerCPUs(followerCPUs, leaderCPUs unix.CPUSet) (shared unix.CPUSet) {
+	for index := range shared {
+		shared[index] = followerCPUs[index] & leaderCPUs[index]
+	}
+	if shared.Count() == 0 {
+		return followerCPUs
+	}
+	return shared
 }

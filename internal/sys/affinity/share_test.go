@@ -23,16 +23,20 @@ func TestGatewaysOfAHostShareNoCPU(t *testing.T) {
 func TestOtherThreadsLeaveTheCPUsOfBusyLoops(t *testing.T) {
 	share := Share{parseList(t, "8-31"), 1, 5}
 	for _, test := range []struct {
-		areBusy                  []bool
-		leaders, service, others string
+		areBusy                             []bool
+		mayReserve, areLoopsUnpinned        bool
+		leaders, followers, service, others string
 	}{
-		{[]bool{false, false, false}, "8-22", "8-31", "8-31"},
-		{[]bool{true, false, false}, "13-17", "19", "13-17,23-31"},
-		{[]bool{true, true, false}, "23-31", "19", "23-31"},
-		{[]bool{true, true, true}, "23-31", "23-31", "23-31"},
-		{[]bool{true, true, true, true}, "8-22", "8-31", "8-31"},
+		{[]bool{false, false, false}, true, false, "8-22", "23-31", "8-31", "8-31"},
+		{[]bool{true, false, false}, true, false, "13-17", "23-31", "19", "13-17,23-31"},
+		{[]bool{true, true, false}, true, false, "23-31", "23-31", "19", "23-31"},
+		{[]bool{true, true, true}, true, false, "26-31", "26-31", "23-25", "23-31"},
+		{[]bool{true, false, false}, false, false, "8-22", "23-31", "8-31", "8-31"},
+		{[]bool{true, true, true}, false, false, "8-31", "23-31", "8-31", "8-31"},
+		{[]bool{true, true, true, true}, true, true, "8-31", "23-31", "8-31", "8-31"},
 	} {
-		expected := Plan{parseList(t, test.leaders), parseList(t, test.service), parseList(t, test.others)}
-		require.Equal(t, expected, share.PlanCPUs(test.areBusy), "%v", test.areBusy)
+		expected := Plan{parseList(t, test.leaders), parseList(t, test.service), parseList(t, test.others), test.areLoopsUnpinned}
+		require.Equal(t, expected, share.PlanCPUs(test.areBusy, test.mayReserve), "%v", test)
+		require.Equal(t, parseList(t, test.followers), SelectFollowerCPUs(parseList(t, "23-31"), expected.LeaderCPUs), "%v", test)
 	}
 }
