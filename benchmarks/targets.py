@@ -23,7 +23,13 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from cluster import SYSTEMS, Cluster, UsageSampler, compute_busy_cores, compute_process_cores
+from cluster import (
+    SYSTEMS,
+    Cluster,
+    UsageSampler,
+    compute_busy_cores,
+    compute_process_cores,
+)
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 PEAK_READ_RATE, PEAK_DEBIT_RATE = 400_000, 25_000
