@@ -45,3 +45,15 @@ func (l *leaderState) advanceApplyProbe(isHeartbeatDue bool) {
 	confirmedTime, found := l.getConfirmedSendTime()
 	probe.isLate = found && confirmedTime.Sub(probe.sendTime) >= maxApplyDelay && l.log.measureSize(applied, l.log.confirmed) >= minApplyLagSize
 }
+
+// hasApplyBacklog reports whether follower had many confirmed entries to apply at its last response, as after a
+// catch-up. As a leader it would answer nothing until it had applied them, which may need its disk.
+func (l *leaderState) hasApplyBacklog(follower *progress) bool {
+	applied, end := follower.applied, min(follower.reportedCommitAck, l.log.confirmed)
+	return applied != 0 && applied < end && (applied < l.log.base.Index || l.log.measureSize(applied, end) >= minApplyLagSize)
+}
+
+// IsHandoverExpected reports whether the leader is checking that this node could succeed it.
+func (c *Core) IsHandoverExpected() bool {
+	return c.follower.checkedUntil != 0 && c.now.Raw < c.follower.checkedUntil
+}

@@ -94,6 +94,7 @@ func (l *leaderState) sendChecks() {
 		// Each check causes an answer from every voter. Several per round trip would keep a congested link full.
 		resendInterval := max(l.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, l.scaleCurrentTimeout(checkIntervalDivisor)))
 		check.sendTime = l.now.Raw.Add(resendInterval)
+		follower.needsHeartbeat = follower.needsHeartbeat || l.hasApplyBacklog(follower)
 		l.host.sendMessage(Message{Type: MessagePing, To: follower.id, Ping: &Ping{Nonce: checkNonce{kind: checkKindDirect, sendTime: l.getCheckTime()}.encodeNonce()}})
 	}
 }
@@ -123,7 +124,7 @@ func (c *Core) acceptCheck(requester NodeID, nonce checkNonce) {
 				c.sendMessage(Message{Type: MessagePing, To: member.ID, Ping: &Ping{Nonce: checkNonce{kind: checkKindRelayed, sendTime: nonce.sendTime}.encodeNonce()}})
 			}
 		}
-		nonce.voter = c.config.ID
+		nonce.voter, c.follower.checkedUntil = c.config.ID, c.now.Raw.Add(c.scaleCurrentTimeout(checkIntervalDivisor))
 	}
 	answers := slices.DeleteFunc(c.ping.checkAnswers, func(answer Message) bool { return answer.To == requester })
 	answers = append(answers, Message{Type: MessagePingResponse, To: requester, Ping: &Ping{Nonce: nonce.encodeNonce()}})

@@ -1,6 +1,9 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/shard/defect"
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 // followerState is what a node knows of the leader of its current term.
 type followerState struct {
@@ -9,6 +12,8 @@ type followerState struct {
 	round Round
 	// received is the highest index at which the log is known to match the leader's.
 	received Index
+	// checkedUntil, unless 0, is shortly after the last check of electability.
+	checkedUntil clock.Instant
 	// reported and reportedAck are the Match and the CommitAck of the last response.
 	reported, reportedAck Index
 	// leaderConfirmed is the index up to which the leader needs no CommitAck.

@@ -143,8 +143,10 @@ type followerHealth struct {
 	reportedLatency, reportedRoundTrip time.Duration
 	check                              electabilityCheck
 	lag                                lagProbe
-	syncProbe                          syncProbe
-	loopDelay                          loopDelay
+	// reportedCommitAck is from the same response as applied. The machine service reports later ones.
+	reportedCommitAck Index
+	syncProbe         syncProbe
+	loopDelay         loopDelay
 }
 
 func (n *localNode) resetFollowerHealth(id NodeID) *followerHealth {

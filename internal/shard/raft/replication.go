@@ -232,6 +232,7 @@ func (l *leaderState) handleAppendResponse(message *Message) {
 	follower.isRecovering = follower.isRecovering && response.IsRecovering
 	l.recordFollowerLatency(follower, response)
 	follower.recordMemoryShortage(response)
+	follower.reportedCommitAck = response.CommitAck
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, response.Round), l.now.Raw, response.Applied
 	if response.Match > follower.match || response.Match == response.Received {
 		follower.lastSync = l.now.Raw

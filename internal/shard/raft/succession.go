@@ -60,7 +60,7 @@ type VoterView struct {
 	// IsUpToDate is true if the follower responds and keeps up with the commit index.
 	// It ignores isStalled, which a slow leader that must hand over sees in every follower.
 	IsUpToDate bool
-	// HasBacklog is true if the follower lacks more than two messages of committed entries.
+	// HasBacklog is true if the follower lacks more than two messages of committed entries, or has many to apply.
 	HasBacklog bool
 	// IsElectable is true if a check has just shown that the follower reaches a majority with working disks.
 	// CheckDuration is the age of a check that has not shown that yet, or 0.
@@ -94,7 +94,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
 			RoundTrip: follower.roundTrip, RoundSendTime: follower.roundSendTime, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.leader.isResponsive(follower),
-			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
+			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize || c.leader.hasApplyBacklog(follower),
 			IsElectable: c.leader.isElectable(follower), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.leader.reachesOtherVoter(follower, false),
 			IsUpToDate: isWithinLog && c.leader.isResponsive(follower) && !c.leader.isLagging(follower), IsBehindLog: c.leader.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 			IsClockSlow: c.leader.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,

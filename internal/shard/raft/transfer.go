@@ -31,7 +31,7 @@ type TransferOptions struct {
 }
 
 // transfer is a handover of leadership that has not released yet, and so can still be abandoned.
-// The target first catches up to catchUpIndex and acknowledges firstRound, which proves that it
+// The target first syncs and nearly applies the log up to catchUpIndex, and acknowledges firstRound, which proves that it
 // still runs, and passes a check of electability.go, while a majority syncs probe. Then the leader
 // drains: it takes no new writes until the target has its whole log. It serves reads throughout.
 type transfer struct {
@@ -105,8 +105,9 @@ func (c *Core) advanceTransfer() {
 	if !state.isDraining {
 		// A leader that cannot serve has nothing to lose.
 		state.isTargetElectable = state.isTargetElectable || c.leader.isElectable(target) || !c.isStateCurrent()
+		hasApplied := !c.leader.hasApplyBacklog(target) || target.applied >= state.catchUpIndex || !c.isStateCurrent()
 		isPrepared := state.options.SkipsPreparation ||
-			target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound && state.isTargetElectable
+			target.match >= state.catchUpIndex && hasApplied && c.verifyDisks(target) && target.round >= state.firstRound && state.isTargetElectable
 		if !isPrepared {
 			return
 		}

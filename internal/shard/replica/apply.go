@@ -76,8 +76,9 @@ func (r *Replica) prepareOldestWrite() {
 // isApplyUrgent reports whether applyStepSize is suspended. A new leader answers no read until it and a majority,
 // which confirms its state hash, have applied their backlogs, and the waiting clients make each iteration long. Before
 // its first commit, a long step would only delay its move to the leaders' CPUs (journal/write-overload.md).
+// A handover waits for the backlog of its target.
 func (r *Replica) isApplyUrgent() bool {
-	return r.core.IsFirstEntryUnapplied() || !r.core.IsLeader() && r.core.GetUnappliedSize() > maxApplyBacklogSize
+	return r.core.IsFirstEntryUnapplied() || !r.core.IsLeader() && (r.core.GetUnappliedSize() > maxApplyBacklogSize || r.core.IsHandoverExpected())
 }
 
 // matchBatch decides the batches that the committed entry settles, and reports whether it holds
