@@ -123,6 +123,9 @@ func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.
 		if hasNewEpoch, err = runRecovery(ctx, r.output, planClient, plans, r.isForced); !r.isForced {
 			return err
 		}
+		if len(r.shards) == 0 { // With --shard, the group was not asked for.
+			err = errors.Join(err, groupErr)
+		}
 	}
 	if r.isForced && store != nil && groupErr == nil && store.ConfirmDocument(ctx) == nil {
 		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
