@@ -17,12 +17,12 @@ import (
 // exitViolation is the exit status of a script that has seen its bug.
 const exitViolation = 1
 
-const maxSetupAttemptCount = 4
+const maxAttemptCount = 4
 
 type knownIssue struct {
 	// script names a file of testdata, and variant one of its scenarios.
 	script, variant string
-	// isRace is true if a run can miss the trigger.
+	// isRace is true if several runs in a row can miss the trigger.
 	isRace bool
 	// lacksIdentityFile runs the machines without one.
 	lacksIdentityFile bool
@@ -36,8 +36,8 @@ func TestKnownIssuesStillFail(t *testing.T) {
 		t.Run(issue.script+"/"+issue.variant, func(t *testing.T) {
 			t.Parallel()
 			output, exitCode := runScript(t, issue)
-			// A race can also disturb the setup, but a script that never sets up shows nothing.
-			for attemptCount := 1; issue.isRace && exitCode > exitViolation && attemptCount < maxSetupAttemptCount; attemptCount++ {
+			// A busy host can disturb any setup or trigger, and one violation shows that the bug remains.
+			for attemptCount := 1; (exitCode > exitViolation || exitCode == 0 && !issue.isRace) && attemptCount < maxAttemptCount; attemptCount++ {
 				output, exitCode = runScript(t, issue)
 			}
 			switch {

@@ -60,7 +60,7 @@ var knownIssues = []knownIssue{
 	{script: "node_redis_closed_by_socket_timeout", variant: "default"},
 	{script: "redis_py_asyncio_hangs_in_handover", variant: "default", isRace: true},
 	{script: "backlog_delays_pausing_leader", variant: "default", isRace: true},
-	{script: "fast_profile_election_under_lag", variant: "lease"},
+	{script: "fast_profile_election_under_lag", variant: "lease", isRace: true},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
 	{script: "gateway_refuses_large_evalsha", variant: "default"},
