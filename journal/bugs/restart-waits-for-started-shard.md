@@ -6,4 +6,7 @@
 
 **Fix.** The reconciler begins an executor's call again when a shard has started, as it does when [one is retired](restart-waits-for-retired-shard.md).
 
+That missed a shard which was added during the call, as a later seed showed. Any change of the shards, or of which are starting, now begins the call again.
+
 **Test.** The simulator's scenario of this name, which failed with each of three seeds.
+`TestCallBeginsAgainWhenAShardIsAddedStartedOrRetired` covers the rest.

@@ -68,7 +68,7 @@ func (r *Reconciler) runPlan(ctx context.Context, execute Executor, run *Run) {
 	for lastFailure := ""; ctx.Err() == nil && !run.GetPlan().HasEnded; {
 		previous, kind := run.GetClient().GetDocument(), run.GetPlan().Kind
 		callContext, cancel := run.CancelWhen(ctx, func(document *configuration.Document) bool {
-			return kind != configuration.KindSlots && hasStartedOrRetiredShard(previous, document)
+			return kind != configuration.KindSlots && haveShardsChanged(previous, document)
 		})
 		err := execute(callContext, run)
 		isObsolete := callContext.Err() != nil
@@ -93,15 +93,10 @@ func (r *Reconciler) runPlan(ctx context.Context, execute Executor, run *Run) {
 	}
 }
 
-// hasStartedOrRetiredShard reports whether a call that began with previous may wait in vain: for a shard that it takes to be
-// starting, or for the nodes of one that another plan has retired.
-func hasStartedOrRetiredShard(previous, current *configuration.Document) bool {
-	for index := range previous.Shards {
-		if index >= len(current.Shards) || previous.Shards[index].IsStarting() && !current.Shards[index].IsStarting() {
-			return true
-		}
-	}
-	return false
+// haveShardsChanged reports whether a call that began with previous may wait in vain: for a shard that it takes to be
+// starting, or for the nodes of one that another plan has retired. It may see a shard that was added after previous while that is starting.
+func haveShardsChanged(previous, current *configuration.Document) bool {
+	return !slices.EqualFunc(previous.Shards, current.Shards, func(a, b configuration.Shard) bool { return a.IsStarting() == b.IsStarting() })
 }
 
 // storeEdits puts the edits that arrive during one write into the next.
