@@ -51,4 +51,5 @@ With 250 ms for the replaced node, it is about 2 s.
 
 Beside the binary of 0.5.0, with three machines and a spare upgraded, one not, and one dead, the repair began after the default 5 minutes, and the old machine followed it.
 The cluster simulator's first 59 runs with lasting losses had two violations: [a learner that was cut off](bugs/healing-waits-for-cut-off-learner.md), and an `EXECABORT` for a read under TLS.
-The second is presumably a retryable refusal of a queued command, which the workload ignored and now recognizes; that cause is not confirmed.
+About 80 later runs found [a group's learner without memory](bugs/group-change-waits-for-failed-learner.md), and a `recover` that the simulator had not repeated.
+The `EXECABORT` is presumably a retryable refusal of a queued command, which the workload ignored and now recognizes; that cause is not confirmed.

@@ -109,6 +109,17 @@ func abandonUnreachableDestination(r *run) {
 	r.waitForDocument("the lost machine has no nodes", func(document *configuration.Document) bool { return len(r.listLostNodes(document)) == 0 })
 }
 
+// abandonGroupLearner lets a plan move the configuration group to a machine without memory, where its learner cannot catch up.
+func abandonGroupLearner(r *run) {
+	low := r.machines[3]
+	r.loseMachine(low, "memory-stays-low")
+	r.beginPlan("member", "move", "--from", "m3", "m5")
+	r.waitForDocument("the group has a learner on "+low.Name, func(document *configuration.Document) bool {
+		return topology.HasMachine(document.Group.Nodes, low.Name)
+	})
+	r.waitForDocument("the machine has no nodes", func(document *configuration.Document) bool { return len(r.listLostNodes(document)) == 0 })
+}
+
 // repairLowMemory expects that writes which add data succeed before the repair, also in the shard that the machine leads.
 func repairLowMemory(r *run) {
 	r.loseMachine(r.machines[0], "memory-stays-low")

@@ -11,19 +11,20 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"restart-waits-for-started-shard": {script: restartWhileShardStarts},
 
-	"healing-replaces-and-spreads":      newHealingScenario(6, 2, 5, 3, replaceGroupLeaderAndSpread),
-	"healing-repairs-starting-shard":    newHealingScenario(3, 1, 3, 0, repairStartingShard),
-	"starting-shard-blocks-member-move": newHealingScenario(3, 1, 3, 0, moveMachineOfStartingShard),
-	"healing-loses-its-destination":     newHealingScenario(5, 2, 5, 0, loseDestinationOfRepair),
-	"healing-waits-for-cut-off-learner": newHealingScenario(3, 1, 3, 0, abandonUnreachableDestination),
-	"healing-waits-for-room":            newHealingScenario(3, 1, 3, 0, waitForRoom),
-	"one-low-machine-stops-debits":      newHealingScenario(4, 2, 3, 0, repairLowMemory),
-	"low-majority-refuses-growth":       newHealingScenario(3, 1, 3, 0, refuseGrowthOfLowMajority),
-	"healing-ignores-reboots":           newHealingScenario(4, 2, 3, 0, leaveRebootsAlone),
-	"healing-ignores-drain":             newHealingScenario(4, 2, 3, 0, leaveDrainAlone),
-	"healing-ignores-zone":              newHealingScenario(5, 2, 3, 4, leaveZoneAlone),
-	"healing-ignores-partition":         newHealingScenario(7, 3, 3, 0, leavePartitionAlone),
-	"healing-ignores-cut-link":          newHealingScenario(5, 2, 3, 0, leaveCutLinkAlone),
+	"healing-replaces-and-spreads":          newHealingScenario(6, 2, 5, 3, replaceGroupLeaderAndSpread),
+	"healing-repairs-starting-shard":        newHealingScenario(3, 1, 3, 0, repairStartingShard),
+	"starting-shard-blocks-member-move":     newHealingScenario(3, 1, 3, 0, moveMachineOfStartingShard),
+	"healing-loses-its-destination":         newHealingScenario(5, 2, 5, 0, loseDestinationOfRepair),
+	"healing-waits-for-cut-off-learner":     newHealingScenario(3, 1, 3, 0, abandonUnreachableDestination),
+	"group-change-waits-for-failed-learner": newHealingScenario(5, 2, 3, 0, abandonGroupLearner),
+	"healing-waits-for-room":                newHealingScenario(3, 1, 3, 0, waitForRoom),
+	"one-low-machine-stops-debits":          newHealingScenario(4, 2, 3, 0, repairLowMemory),
+	"low-majority-refuses-growth":           newHealingScenario(3, 1, 3, 0, refuseGrowthOfLowMajority),
+	"healing-ignores-reboots":               newHealingScenario(4, 2, 3, 0, leaveRebootsAlone),
+	"healing-ignores-drain":                 newHealingScenario(4, 2, 3, 0, leaveDrainAlone),
+	"healing-ignores-zone":                  newHealingScenario(5, 2, 3, 4, leaveZoneAlone),
+	"healing-ignores-partition":             newHealingScenario(7, 3, 3, 0, leavePartitionAlone),
+	"healing-ignores-cut-link":              newHealingScenario(5, 2, 3, 0, leaveCutLinkAlone),
 }
 
 // ListScenarios returns the names of the scenarios.

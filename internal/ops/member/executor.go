@@ -97,6 +97,7 @@ func (e changeExecutor) executeChange(ctx context.Context) error {
 		stepContext, cancel := e.run.CancelWhen(ctx, func(next *configuration.Document) bool {
 			nextPlan := e.run.FindPlan(next)
 			return nextPlan.FindChange(e.shard) == nil || nextPlan.IsCancelled != plan.IsCancelled || next.FindLayout(e.shard).Revision != document.FindLayout(e.shard).Revision ||
+				!hasEqualTargets(nextPlan.FindChange(e.shard), plan.FindChange(e.shard)) ||
 				!slices.Equal(next.Machines, document.Machines) // The step was checked against their zones.
 		})
 		err := e.executeStep(stepContext, newPlanOperator(ctx, e.run, client), document)
@@ -105,6 +106,11 @@ func (e changeExecutor) executeChange(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// hasEqualTargets is false once self-healing has replaced the targets of a change.
+func hasEqualTargets(a, b *configuration.Change) bool {
+	return slices.EqualFunc(a.Targets, b.Targets, func(a, b topology.Layout) bool { return slices.Equal(a.Nodes, b.Nodes) })
 }
 
 func (e changeExecutor) executeStep(ctx context.Context, o *Operator, document *configuration.Document) error {
