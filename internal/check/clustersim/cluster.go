@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 	"github.com/bellhaven-pay/leasekv/internal/check/simkernel"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
@@ -168,10 +169,16 @@ func (r *run) startProgram(m *simkernel.Machine, environment []string, arguments
 	return m.StartProcess(append([]string{simkernel.ProgramPath}, arguments...), append(environment, "HOME=/root"), r.program)
 }
 
+// One seed in sealingSeedInterval seals about thirty request IDs at a time.
+const sealingSeedInterval = 3
+
 func (r *run) startSupervisor(m *machine) {
 	var environment []string
 	if m.runsPreviousRelease {
 		environment = append(environment, "LEASEKV_SIMULATED_PREVIOUS_RELEASE=1")
+	}
+	if r.seed%sealingSeedInterval == 1 {
+		environment = append(environment, faultapi.SealCostVariable+"=4096")
 	}
 	m.supervisor = r.startProgram(m.Machine, environment, "machine", "--config", clusterFile, "--name", m.Name, "--data-dir", "/var/lib/leasekv", fmt.Sprint("--join=", m.isSpare))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// SealCostVariable names the environment variable that replaces kv.ComputeSealCost on a node that accepts faults.
+// SealCostVariable names the environment variable that replaces kv.ComputeSealCost, so that a short test reaches files of request IDs.
 const SealCostVariable = "LEASEKV_SEAL_COST"
 
 // Limits of Settings.
