@@ -64,6 +64,20 @@ A move sends sealed records through the target's log, which seals them again. Ha
 The target can seal between any two records, and cannot remove a sealed one. So the order of sets cannot say whether a payment or a request with one ID is the later use.
 The later expiry time decides, except that the payment of a voided debit always wins: otherwise a second void would refund again.
 
+## Measurements
+
+`benchmarks/request_ids.py` with three nodes and 100,000 cards on a quiet 32-core AMD EPYC. Ranges are over three runs on one filled shard. The files were in the page cache, so a repeated ID pays one disk read more on a host with less memory.
+
+| | Empty | 26.5 million debits |
+|---|---|---|
+| Files | | 17, with 937 MB |
+| Leader's resident memory, with a feed of 32 MB; its peak | 57 MB | 211 to 247 MB; 273 to 328 MB |
+| Read and write p99 at peak load | 0.66 and 1.98 ms | 0.71 to 0.76 and 2.03 to 2.14 ms |
+| A new ID, p50 and p99 | 0.65 and 1.03 ms | 0.71 to 0.76 and 1.16 to 1.31 ms |
+| A repeated ID, p50 and p99 | 0.68 and 1.09 ms | 0.93 to 1.00 and 1.69 to 2.09 ms |
+| Restart of all nodes | | 2.6 to 2.8 s |
+| An empty node | | 4.6 to 4.7 s |
+
 ## The default retention
 
 It rose from 1 to 48 hours, so that a daily job can be repeated the next day. Seven days fit the memory, but no limit bounds the disk: a shard with a steady 10,000 debits/s
