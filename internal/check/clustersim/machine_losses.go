@@ -128,17 +128,20 @@ func (r *run) cutMachines(first, second []*simkernel.Machine) (heal func()) {
 
 // joinSpareMachine starts a new machine. Under faults, the command may fail.
 func (r *run) joinSpareMachine(zone string) (spare *machine) {
+	if number := len(r.machines) + 1; r.settings.UsesTLS {
+		r.requireCommand("certs", "--config", clusterFile, fmt.Sprintf("m%d=10.0.0.%[1]d", number))
+	}
+	r.executeCommand("member", "list", "--config", clusterFile)
+	// Nothing may wait from here to the start, because a fault can choose the machine at once.
+	files := r.readConfiguration()
 	spare = r.addMachine()
 	for _, m := range r.machines {
 		if r.unplugFunctions[m] != nil {
 			r.unplugFunctions[m] = append(r.unplugFunctions[m], m.CutLink(spare.Machine))
 		}
 	}
-	if spare.isSpare, spare.zone, spare.runsPreviousRelease = true, zone, false; r.settings.UsesTLS {
-		r.requireCommand("certs", "--config", clusterFile, spare.Name+"="+spare.Address.String())
-	}
-	r.executeCommand("member", "list", "--config", clusterFile)
-	writeFiles(spare.Machine, r.readConfiguration())
+	spare.isSpare, spare.zone, spare.runsPreviousRelease = true, zone, false
+	writeFiles(spare.Machine, files)
 	r.startSupervisor(spare)
 	go r.restartSupervisors(spare)
 	r.executeCommand("member", "spare", "--config", clusterFile, spare.formatArgument())
