@@ -9,6 +9,7 @@
 """
 
 import argparse
+import contextlib
 import os
 import shutil
 import signal
@@ -16,6 +17,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -105,9 +107,23 @@ def measure_restart(cluster: Cluster) -> None:
 
 def time_restart(cluster: Cluster, name: str) -> None:
     cluster.kill_servers()
-    seconds = cluster.start_servers()
-    leader = next(node for node in list_nodes(cluster) if node["role"] == "leader")
-    print(f"{name}: lease after {seconds:.1f} s; {describe_usage(leader['process_id'])}", flush=True)
+    start_time = time.monotonic()
+    with ThreadPoolExecutor() as executor:
+        # The supervisor polls with a growing interval, so its "ready" can be a second late.
+        ready_seconds = executor.submit(cluster.start_servers)
+        while (leader := find_leaseholder(cluster)) is None and not (ready_seconds.done() and ready_seconds.exception()):
+            time.sleep(0.1)
+        lease_seconds = time.monotonic() - start_time
+        usage = describe_usage(leader["process_id"]) if leader else ""
+        print(f"{name}: lease after {lease_seconds:.1f} s, ready after {ready_seconds.result():.1f} s; {usage}", flush=True)
+
+
+def find_leaseholder(cluster: Cluster) -> dict[str, Any] | None:
+    for replica in range(REPLICA_COUNT):
+        with contextlib.suppress(OSError):
+            if (status := cluster.get_node_status(0, replica))["replica"].get("lease_remaining_ns"):
+                return status
+    return None
 
 
 def measure_crowded_restart(cluster: Cluster) -> None:

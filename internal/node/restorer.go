@@ -21,6 +21,8 @@ const (
 	// A leader renews SharedCounters.LeaderTime every leaderMarkInterval, or with its next heartbeat. The mark counts for leaderMarkLifetime.
 	leaderMarkInterval = 100 * time.Millisecond
 	leaderMarkLifetime = time.Second
+	// startSpread is twice that of five nodes on two busy CPUs.
+	startSpread = 300 * time.Millisecond
 )
 
 // restorer lends the host's CPUs to a load or a received snapshot. At other times, each further processor of the Go runtime
@@ -37,7 +39,7 @@ func (n *node) joinHostSchedule() error {
 	host := &schedule.Host{Clock: clock.System{}, CPUCount: countUsableCPUs(), HasNoLeader: n.hasHostNoLeader}
 	var err error
 	if n.hostCounters, err = affinity.MapInheritedCounters(); err == nil {
-		host.Table = &n.hostCounters.Schedule
+		host.Table, host.StartSpread = &n.hostCounters.Schedule, startSpread
 	} else if host.Table = new(schedule.Table); n.options.PlacesByRole {
 		n.logger.Warn("the node will neither coalesce wake-ups nor take turns with the other nodes of its host", "error", err)
 	}

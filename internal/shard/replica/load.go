@@ -26,8 +26,16 @@ const (
 
 // advanceLoad reads the log at once, and builds the state when the host's schedule admits that. It returns when it next has to run.
 func (r *Replica) advanceLoad() clock.Instant {
-	size := r.options.Store.GetStoredSize()
-	isAdmitted := !r.isBulk(size) || r.loadTicket.Submit(r.options.Host, r.describeLoad(size)) == schedule.Admitted
+	size, deadline := r.options.Store.GetStoredSize(), clock.Never
+	isAdmitted := !r.isBulk(size)
+	switch request := r.describeLoad(size); {
+	case isAdmitted:
+	case request.Priority >= classLeaderlessLoad && request.Priority < classLoad && r.now < r.firstTurnTime && !r.loadTicket.IsAdmitted():
+		// A turn is never taken back, so the loads that majorities need must ask first.
+		deadline = r.firstTurnTime
+	default:
+		isAdmitted = r.loadTicket.Submit(r.options.Host, request) == schedule.Admitted
+	}
 	switch {
 	case r.loadStep == loadNotStarted && r.isBulk(size) && len(r.options.Members) > 1:
 		r.loadStep = loadReadingLog
@@ -36,7 +44,7 @@ func (r *Replica) advanceLoad() clock.Instant {
 		r.loadStep = loadBuildingState
 		r.loadState()
 	}
-	return r.loadTicket.GetSubmitTime(r.now)
+	return min(deadline, r.loadTicket.GetSubmitTime(r.now))
 }
 
 // IsRestoring reports whether a large load or transfer is building a state, which uses Options.Runner.

@@ -141,6 +141,8 @@ type Replica struct {
 	isLoaded   bool
 	loadStep   loadStep
 	loadTicket schedule.Ticket
+	// firstTurnTime is schedule.Host.StartSpread after the start.
+	firstTurnTime clock.Instant
 	// previewCore, unless nil, answers probes during the load (load_preview.go).
 	previewCore *raft.Core
 	// isStateDropped is true while state is empty only to make room for a snapshot (receive_admission.go).
@@ -217,6 +219,8 @@ func New(options Options) *Replica {
 	r.deriveHistory()
 	r.fileCheckTime = options.Clock.Now().Raw.Add(options.FileCheckInterval)
 	r.memoryGuard.updateLevel(nil, 0)
+	r.now = options.Clock.Now().Raw
+	r.firstTurnTime = r.now.Add(options.Host.StartSpread)
 	r.advanceLoad()
 	return r
 }

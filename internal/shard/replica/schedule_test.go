@@ -144,3 +144,28 @@ func TestHostWithoutALeaderReceivesOnAllCPUs(t *testing.T) {
 		require.Equal(t, test.expected, r.describeTransfer(test.resource, &raft.SnapshotChunk{}).Concurrency, "%+v", test)
 	}
 }
+
+func TestLoadOutsideTheFirstMajorityWaitsForTheOtherStarts(t *testing.T) {
+	t.Parallel()
+	const startSpread = 300 * time.Millisecond
+	shard := startTestNodes(t, 3)
+	runShard(shard, 30*time.Second)
+	for _, n := range shard {
+		n.memory.Kill()
+		n.Close()
+		n.inbox = nil
+		n.startProcess()
+		// This repeats the start with another host.
+		options := n.options
+		options.Clock, options.Network, options.SnapshotChunkSize = n, n, 1
+		options.Host = &schedule.Host{Table: new(schedule.Table), Clock: n, CPUCount: 1, StartSpread: startSpread}
+		n.jobs = nil
+		n.Replica = New(options)
+	}
+	runShard(shard[2:], startSpread-time.Millisecond)
+	require.False(t, shard[2].IsLoaded())
+	runShard(shard[2:], 10*time.Millisecond)
+	require.True(t, shard[2].IsLoaded())
+	runShard(shard[1:2], 10*time.Millisecond)
+	require.True(t, shard[1].IsLoaded())
+}

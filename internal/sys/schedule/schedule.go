@@ -48,6 +48,8 @@ type Host struct {
 	Table    *Table
 	Clock    clock.Clock
 	CPUCount int
+	// StartSpread is the time within which the nodes of the host start together.
+	StartSpread time.Duration
 	// HasNoLeader, unless nil, reports whether the host is known to serve no requests.
 	HasNoLeader func() bool
 }
