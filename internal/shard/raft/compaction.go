@@ -138,6 +138,10 @@ func (c *Core) AdoptSnapshot(snapshot SnapshotMetadata) {
 // true, the caller replaces its state too. It returns false if the log has reached the snapshot.
 func (c *Core) InstallSnapshot(snapshot SnapshotMetadata, senderTerm Term) bool {
 	c.delegation.closeGrant()
+	if state := &c.follower; state.hasHint && state.hint.Index < snapshot.Index && c.log.containsPosition(snapshot.Position) {
+		// Entries were copied from a peer after the hint was set. The leader would otherwise repeat this snapshot forever.
+		state.hint = snapshot.Position
+	}
 	if c.leader != nil || c.election.hasCandidacy() || c.log.containsPosition(snapshot.Position) {
 		return false
 	}
