@@ -34,7 +34,19 @@ Three planted defects are each caught by `TestEveryDefectIsDetectedInCuts`: no r
 Those two runs had 31.2 million keys, but only 23.2 million of the 26.8 million writes that fill the request IDs succeeded.
 The benchmark did not print the cause, which was most probably the generator's own limit of 8.4 million unsent writes. The fill offers 536,000 a second for 50 s, so a cluster that applies 296,000 leaves exactly that many unsent.
 The same rate on one shard that applied 48,000 a second failed 2.2 of 11.8 million writes, all as `backlog full`, and on a host that applied 440,000 none failed. The benchmarks now print the causes, and stop after a failed fill.
-Loading only the changed keys, and syncing the file while further rows are formatted, came later. Their gain at that size is not measured.
+Loading only the changed keys, and syncing the file while further rows are formatted, came later. Rows are now also formatted without allocations, which lowered the CPU time for one shard from 67 to 46 s on a busy host.
+
+| One run of four shards, directly after their fill | Seconds | Of which |
+|---|---|---|
+| Export | 31.5 | About 22 until the first shard was copied, and 9 for the rows |
+| Backup | 36.1 | About 25 until the first shard was copied |
+| Restore into five replicas on one disk | 44.8 | 10 for the election timeout. Writing 17 GB at 1.2 GB/s takes 14 more |
+| Import of 7.8 million rows | 56.7 | About 6 to check, 32 to write and 19 to compare |
+
+So the copies were the export's cost. A source first completed the snapshot that it was writing, waited behind the overdue snapshots of its host, and then wrote one chunk for each job. It now abandons the older snapshot, comes first among snapshots, and writes 8 MiB a job. An export also omits the files of request IDs.
+One shard then took 6.7 s: 3 for the snapshot, 3 for the copy and 1 for the rows. Four shards were not timed again.
+
+The import is far from its limit of about a second. It reads the file three times on one thread, and sends one write and two reads for each key. Coming near that limit would need shard files that are built offline and restored, which cannot add keys to a serving cluster.
 
 ## The archive
 

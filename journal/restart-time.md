@@ -249,3 +249,19 @@ The kernel still takes 0.9 s for 370,000 page faults. A debit in an entry of its
 The bound had to suit five loads where three now suffice, so it rose from 1.7 to 2.5 s for a node of 1 GiB, and a snapshot starts at 55 to 83% of it instead of 50 to 75%. Small shards keep 1 s, because many of them share a CPU.
 
 An overdue snapshot was written without any pace, which is what raised the write p99 to 20 ms. It now has 16 MiB/s beside the usual pace. We first meant to keep its turn on the host at such a rate, but a turn of 30 s would have delayed the transfers that share those turns.
+
+`benchmarks/recovery.py`, one run on an idle 32-core host, with [sealed request IDs](sealed-request-ids.md) too: a snapshot of 632 MB and 330 MB of ID files. The earlier column is from the tables above, on another host. A restart lasts until the supervisor's `ready`, which polls with a growing interval and was 1.2 and 1.7 s after the lease in two smaller runs. The benchmark now prints both times.
+
+| | Earlier | Now | Target |
+|---|---|---|---|
+| Restart after 1.5 million payment commands at 92 times peak | 6.4 s | 5.5 and 5.2 s; 15.5 s with two CPUs for five nodes | 5 s; 15 s with 0.45 CPUs a node |
+| Restart after a minute at ten times peak | | 3.0 s; 10.5 s with two CPUs | The same |
+| The leader's user and kernel time in those two restarts on two CPUs | | 5.9 and 1.3 s; 2.8 and 1.0 s | |
+| An empty follower | 2.7 to 8.5 s | **4.3 and 4.7 s** | 3 s |
+| Write p99 at peak, beside five overdue snapshots | 20 ms | 2.8 ms | |
+| Write p99 at ten times peak | 11 ms | **18 ms** | |
+| Read and write p99 at 92 times peak | 27 and 72 ms | **67 and 188 ms** | |
+
+The last two rows are worse, and we have not separated sealing from the other changes of this release. The empty follower took 7 to 8 CPU-seconds for 960 MB and its replay.
+
+Those runs also showed that the first nodes to start took the turns, whatever their priority, because a turn is never taken back. Any three are a majority of one shard, but not of the shards of a machine. Nodes outside the first majority now wait 300 ms before they ask.
