@@ -43,7 +43,7 @@ Loading only the changed keys, and syncing the file while further rows are forma
 | Restore into five replicas on one disk | 44.8 | 10 for the election timeout. Writing 17 GB at 1.2 GB/s takes 14 more |
 | Import of 7.8 million rows | 56.7 | About 6 to check, 32 to write and 19 to compare |
 
-So the copies were the export's cost. A source first completed the snapshot that it was writing, waited behind the overdue snapshots of its host, and then wrote one chunk for each job. It now abandons the older snapshot, comes first among snapshots, and writes 8 MiB a job. An export also omits the files of request IDs.
+So the copies were the export's cost. By reading, a source first completed the snapshot that it was writing, waited behind the overdue snapshots of its host, and then wrote one chunk for each job. It now abandons the older snapshot, comes first among snapshots, and writes 8 MiB a job. An export also omits the files of request IDs.
 One shard then took 6.7 s: 3 for the snapshot, 3 for the copy and 1 for the rows. Four shards were not timed again.
 
 The import is far from its limit of about a second. It reads the file three times on one thread, and sends one write and two reads for each key. Coming near that limit would need shard files that are built offline and restored, which cannot add keys to a serving cluster.
