@@ -54,7 +54,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Restart time with many request IDs](restart-time.md)
 - [Reads resume late after all nodes restart](slow-load-after-full-restart.md)
 - [Loads, transfers and snapshots take turns on a host](host-schedule.md)
-- [The first run at the target's size](target-size.md)
+- [Runs at the target's size](target-size.md)
 
 ## State machine and commands
 
@@ -67,6 +67,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The key table against Pebble](table-against-pebble.md)
 - [Remembering request IDs](request-ids.md)
 - [Freeing request IDs](request-id-expiry.md)
+- [Sealing request IDs into files](sealed-request-ids.md)
 - [One descriptor for each command](command-descriptors.md)
 - [The replicated feature version](feature-version.md)
 - [Transactions](transactions.md)
@@ -74,6 +75,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [Commit timestamps](commit-timestamps.md)
 - [Backups and exports as cuts](cuts.md)
 - [Several chunks of a slot move in flight](slot-move-pipelining.md)
+- [Fast slot moves](fast-slot-moves.md)
+- [Placing slots by size and load](slot-placement.md)
+- [A slot table in every shard](slot-tables-everywhere.md)
 
 ## Connections and overload
 
@@ -111,6 +115,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Example clients on gateways](examples-on-gateways.md)
 - [CLIENT TIMEOUT](client-timeout.md)
 - [Detours around a cut link](detours.md)
+- [The iterations of a payment under lag](iterations-of-a-payment.md)
 
 ## Speed
 
@@ -127,6 +132,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [CPU placement](cpu-placement.md)
 - [TLS on the event loop](tls-on-the-event-loop.md)
 - [Ten times peak on 256 shards](shard-count.md)
+- [The cost of a node](node-cost.md)
+- [The capacity of the gateways](gateway-capacity.md)
 - [Timing every command](command-times.md)
 - [The fixes since a048044 cost the read target at peak](cost-of-fixes.md)
 - [What the fixes after 0.4.0 cost](cost-of-fixes-after-0.4.0.md)
@@ -145,6 +152,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The configuration group](configuration-group.md)
 - [The archive](archive.md)
 - [Where membership lives, and how a change reaches everyone](membership.md)
+- [Self-healing](self-healing.md)
 - [Supervising up to 1,280 processes](supervisor.md)
 - [Authentication](authentication.md)
 - [Access by command and key prefix](access-rules.md)
