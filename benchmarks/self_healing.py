@@ -45,7 +45,8 @@ class Machines:
         return subprocess.run([self.arguments.server, *words, f"--config={self.cluster_file}"], stdout=subprocess.PIPE, text=True, check=check).stdout
 
     def get_status(self) -> dict[str, Any]:
-        return json.loads(self.run_command("status", "--json", check=False))
+        status: dict[str, Any] = json.loads(self.run_command("status", "--json", check=False))
+        return status
 
     def has_logged(self, text: str) -> bool:
         return any(text in path.read_text() for path in self.directory.glob("*.log"))
