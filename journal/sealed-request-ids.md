@@ -78,6 +78,9 @@ The later expiry time decides, except that the payment of a voided debit always 
 | Restart of all nodes | | 2.6 to 2.8 s |
 | An empty node | | 4.6 to 4.7 s |
 
+`BenchmarkWeekOfPayments` puts 47 million records of authorizations and captures into one state, without nodes (one run on a busy Xeon). They made 53 files with 75 bytes for each ID, and 116 MB of filters.
+The state counted 203 MB before the last seal. The slowest seal took 1.3 s, and a snapshot with its loading 0.33 s.
+
 ## The default retention
 
 It rose from 1 to 48 hours, so that a daily job can be repeated the next day. Seven days fit the memory, but no limit bounds the disk: a shard with a steady 10,000 debits/s
