@@ -92,5 +92,6 @@ An empty node receives a snapshot and then replays the log after it. The leader'
 | A shard without a majority | The leader sends | Its takeover has rules of its own for slow copies |
 
 A target that waits for its host's turn acknowledges nothing, which looked like a cut link, so it now answers a repeated chunk. A target that restarted cost two further timeouts, until the leader compared the nonces of its responses.
+A source repeated its last chunk, which gets no response, until its delegation expired. That used half of the spare rate of a narrow link, so it now resends only after a renewal.
 The simulator also found an endless transfer: a follower copied the last entry of the snapshot from a peer after its hint was set, and refused the snapshot for that reason. The refusal now raises the hint.
 Preferring a source in the target's zone was not built, because the core knows no zones.

@@ -205,9 +205,10 @@ func (r *Replica) receiveDelegation(message *raft.Message) {
 	if sender.message.Snapshot.TransferNumber != request.TransferNumber {
 		return
 	}
-	sender.delegation, sender.message.Snapshot.CopyCount = delegation, delegation.CopyCount
+	sender.delegation, sender.message.Snapshot.CopyCount, sender.isRenewed = delegation, delegation.CopyCount, true
 	sender.delegationDeadline = r.options.Clock.Now().Raw.Add(r.options.Timing.ElectionTimeout / delegationTimeoutDivisor)
 	if request.Sequence > 0 {
-		r.dropAcknowledgedChunks(sender, &raft.SnapshotResponse{Sequence: request.Sequence - 1, KnownFiles: request.KnownFiles})
+		_, hasAdvanced := r.dropAcknowledgedChunks(sender, &raft.SnapshotResponse{Sequence: request.Sequence - 1, KnownFiles: request.KnownFiles})
+		sender.isRenewed = !hasAdvanced
 	}
 }

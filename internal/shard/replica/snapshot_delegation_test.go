@@ -39,6 +39,10 @@ func TestFollowerWithTheNewestSnapshotSendsIt(t *testing.T) {
 		return s.areSnapshotsInstalled()
 	}))
 	require.Equal(t, source.snapshots.adoptedIndex, s.followers[0].snapshots.newestIndex)
+	s.runUntil(100*time.Millisecond, func() bool { return false })
+	resendTime := source.senders[0].resendTime
+	s.runUntil(3*source.getRenewalInterval(), func() bool { return false })
+	require.Equal(t, resendTime, source.senders[0].resendTime, "the source has repeated its last chunk")
 	require.True(t, s.runUntil(10*time.Second, func() bool { return len(source.senders)+len(leader.delegator.transfers) == 0 }))
 	require.True(t, s.areFollowersCurrent())
 	require.Zero(t, s.events[EventDelegationFailed])

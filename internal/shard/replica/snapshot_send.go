@@ -58,6 +58,8 @@ type snapshotSender struct {
 	// delegation is zero if this node leads. Otherwise the leader must renew it by delegationDeadline.
 	delegation         raft.TransferDelegation
 	delegationDeadline clock.Instant
+	// isRenewed is true if the leader has done so without progress since the last chunk. Nothing else shows that the transfer is incomplete.
+	isRenewed bool
 }
 
 func (s *snapshotSender) isDelegated() bool { return s.message.Snapshot.Leader != raft.None }
@@ -150,7 +152,7 @@ func (r *Replica) startTransfers() {
 // advanceSender sends the chunks that the window allows, and reads ahead of it.
 func (r *Replica) advanceSender(sender *snapshotSender) {
 	windowSize := cmp.Or(sender.delegation.WindowSize, r.core.GetWindowSize(sender.message.To))
-	if r.now >= sender.resendTime && (sender.isDelegated() || r.core.HasPeerAcknowledged(sender.message.To, sender.round)) {
+	if r.now >= sender.resendTime && (sender.isRenewed || r.core.HasPeerAcknowledged(sender.message.To, sender.round)) {
 		sender.sentCount = 0
 	}
 	isAdmitted := r.admitSender(sender)
@@ -161,7 +163,7 @@ func (r *Replica) advanceSender(sender *snapshotSender) {
 		payload.Sequence, payload.Data, payload.IsLast = payload.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
 		message.Snapshot = &payload
 		r.options.Network.Send(&message)
-		if sender.sentCount++; !sender.isDelegated() {
+		if sender.sentCount, sender.isRenewed = sender.sentCount+1, false; !sender.isDelegated() {
 			sender.round = r.core.GetNextRound()
 		}
 		r.postponeResend(sender)
