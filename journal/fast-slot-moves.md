@@ -45,3 +45,9 @@ A pipelined connection to a gateway answers in order, so each pause of a busy sl
 | A move slows down while the CPUs of its mover or of the target's leader are over 60% busy | Not isolated |
 | Chunks and purges prefetch their index entries | `BenchmarkMove`: from 2.4 to 2.0 us a key with its request ID for the copy, and from 3.2 to 3.1 for the purge. One run each, so within the noise |
 | A turn of the export lasts as long as the wait for it, and late steps are made up for | Not measured. With wake-ups of 1 ms, the scans of a full shard would take 6 and 25 s (calculated) |
+
+## Open
+
+- The read p99 misses 2 ms during a resize at peak, by far through pipelined connections. The next measurement is the same run with uniform keys and with `--parallel 4`, which separates the number of pauses from the shortage of CPU time.
+- The [stalls of 2 s in a shrink](slot-move-hosts.md#the-result-at-full-size) did not recur in the one shrink above, which had fewer keys. Their cause is still unknown.
+- The rate of a single move over a network of 2 ms has no measurement on a quiet host. Two runs ended at their time limit before any result.
