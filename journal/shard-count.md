@@ -67,7 +67,8 @@ The load was 10,000 reads and 1,280 debits a second, and twice that in the first
 **Wrong guess:** the reconciler's own bursts. Each plan asked 816 nodes for their listen hosts, 512 at a time, with a timeout of 2 s. It now asks one of each machine, and starts 16 calls for each CPU at a time. That alone changed nothing.
 
 **What still stands in the way** is that a plan asks every shard, from one machine: the end of a restart waits for all leaders, and a resize first searches for all of them at once. A supervisor stops its reconciler when its own node of the group misses one poll, and the next one begins again.
-We saw such a restart in one stack dump, and infer the rest. The end of a restart now asks only the shards that it has touched, which has not run at this size.
+We saw such a restart in one stack dump, and infer the rest. Also, a leader must be 33 s old before its predecessor returns in a cluster of 1,000 nodes or more, for the sake of stock clients, which explains the time of `--undo`.
+The end of a restart now asks only the shards that it has touched, which has not run at this size.
 
 | Part | Size | Growth |
 |---|---|---|
