@@ -46,6 +46,14 @@ A pipelined connection to a gateway answers in order, so each pause of a busy sl
 | Chunks and purges prefetch their index entries | `BenchmarkMove`: from 2.4 to 2.0 us a key with its request ID for the copy, and from 3.2 to 3.1 for the purge. One run each, so within the noise |
 | A turn of the export lasts as long as the wait for it, and late steps are made up for | Not measured. With wake-ups of 1 ms, the scans of a full shard would take 6 and 25 s (calculated) |
 
+## At the target's size
+
+One run on separate machines went from 64 to 80 shards in **292 s**, against a target of 120. The new shards had started after 6 s, and no move started again.
+Of its 165 moves, 66 had a median of 165 MiB and took 38 s, which is 4.1 MiB/s. The other 99 were of a few busy slots, and took 6.6 s each, probably for the scan of the whole source.
+
+The large moves ran well below their least rate of about 14 MiB/s, and the cause is not traced. The steps in flight are limited by the *shortest* round trip, to about 240 KiB, which gives that rate at a commit latency of 60 ms. The export's scan on busy CPUs is the other candidate.
+The next measurement is the time that a mover spends in `ReadBatch` and in `ProposeRun`.
+
 ## Open
 
 - The read p99 misses 2 ms during a resize at peak, by far through pipelined connections. The next measurement is the same run with uniform keys and with `--parallel 4`, which separates the number of pauses from the shortage of CPU time.
