@@ -75,6 +75,21 @@ A build that let reads ignore unapplied commits, and so could be wrong, bounds w
 
 A real overlay would still wait for the confirmation, which is half of that wait. It would meet no target that is missed now, and would have to share the request IDs, part of which are on disk. Neither it nor an early execution by the leader was built.
 
+## Result
+
+[The manual](../docs/results.md#main-load) has all rows. These are three runs each, with 5 million keys and LIFO pools, from a cold start.
+
+| 16,000 connections with TLS | Read p50 | Read p99 | Debit p99 | Cores |
+|---|---|---|---|---|
+| 0.5.0 | 72, 6.1, 2.8 | 975, 88, 48 | 983, 110, 68 | 20.9 |
+| Now, on the same host | 6.5, 2.3, 1.6 | 385, 78, 35 | 373, 68, 33 | 19.0 |
+| A bare proxy without nodes, on 15 CPUs of another host, with 17 for its generator and all connections in use | 1.0, 0.8, 0.8 | 19, 24, 27 | 13, 12, 13 | 14.5 |
+
+**Commit timestamps cost nothing measurable.** A build whose leaders never set the clock ran the Go client's peak on the same host. In the two runs of each with a steal below 0.6, it had read p99s of 1.30 and 1.54 against 1.23 and 1.44, debit p99s of 3.7 and 4.0 against 3.5 and 3.7, and 12.5 cores as well.
+On a host without steal it had 0.71, 0.82 and 1.44, so a steal of 0.3 costs this row about 0.5 ms.
+
+The first run of `large-writes` on a new cluster had a debit p50 of 3.6 s, and 15,489 requests failed. The next two had none. That is not traced.
+
 ## Where the time goes
 
 A cell has the cores that ran, and after the slash the threads that on average waited for a CPU.
