@@ -86,6 +86,7 @@ func (m *Move) FinishMove(target *Server, loop *eventloop.Loop) bool {
 
 func (s *Server) continueConnection(socket *eventloop.Conn, c *connection, sessionState SessionState) *connection {
 	c.server, c.socket, c.session = s, socket, s.backend.OpenSession(c, socket)
+	c.node, _ = c.session.(*nodeSession)
 	c.isScheduled, c.isPolled, c.isTracked, c.trackedSize, c.quotaIteration = false, false, false, 0, 0
 	c.isPaused, c.isMoving = false, false
 	c.importSession(sessionState)
