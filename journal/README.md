@@ -192,6 +192,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Fault tests of the first release](first-release-checks.md)
 - [The cluster simulator](cluster-simulator.md)
 - [An outside check of 0.6.0](outside-check-of-0.6.0.md)
+- [An outside check of repair and growth](outside-check-of-repair-and-growth.md)
 
 ## Structure
 
