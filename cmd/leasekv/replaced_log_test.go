@@ -177,13 +177,18 @@ func (d *deployment) undoRemoval(machines map[string]*supervisor.Process, isRepl
 		require.NoError(d.t, os.RemoveAll(machineDirectory.GetMembersFile()))
 	}
 	d.startMachinesByName()
-	arguments := []string{"recover", "--force"}
+	var output string
 	if isReplacementDown {
 		testcluster.RequireSubstrings(d.t, testcluster.RequireFailure(d.t, "recover", "--config", d.clusterFile), "the voters that do not respond")
-		arguments = append(arguments, "--remove-unreachable")
-	} else if machines["d"] != nil {
-		machines["d"] = d.startMachine("d")
+		// The kept document gives nodes only to machine d, so the shards recover and the configuration group does not.
+		output = testcluster.RequireFailure(d.t, "recover", "--force", "--remove-unreachable", "--config", d.clusterFile)
+		require.Contains(d.t, output, "reassigned the slots: each is served by one shard\nleasekv: no running machine can take a node of the configuration group\n")
+	} else {
+		if machines["d"] != nil {
+			machines["d"] = d.startMachine("d")
+		}
+		output = d.runCommand("recover", "--force")
 	}
-	testcluster.RequireSubstrings(d.t, d.runCommand(arguments...), "shard 0 serves in epoch", "shard 1 serves in epoch")
+	testcluster.RequireSubstrings(d.t, output, "shard 0 serves in epoch", "shard 1 serves in epoch")
 	return abandoned
 }

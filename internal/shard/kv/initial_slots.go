@@ -26,6 +26,16 @@ func AppendCreateSlotTable(buffer []byte, slots slot.Set) []byte {
 	return AppendCommand(buffer, &Command{Op: OpCreateSlotTable, Expected: slot.AppendSet(nil, slots)})
 }
 
+// CanStoreData reports whether batch has a command other than OpCreateSlotTable, which even an unused shard commits.
+func CanStoreData(batch []byte) bool {
+	for reader := wire.NewReader(batch); reader.Len() > 0; {
+		if element := reader.ReadBytes(); len(element) == 0 || !IsAnnotation(element) && Op(element[0]) != OpCreateSlotTable {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *State) executeCreateSlotTable(command *Command) Result {
 	reader := wire.NewReader(command.Expected)
 	slots := slot.ReadSet(&reader)

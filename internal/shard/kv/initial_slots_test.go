@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -35,4 +36,10 @@ func TestInitialSlotTableIsCreatedOnceAndOutlastsARestore(t *testing.T) {
 	require.False(t, state.HasInitialSlots())
 	require.Equal(t, ResultMoved, setKey("b"))
 	require.NoError(t, state.CheckIntegrity())
+}
+
+func TestCreationOfASlotTableStoresNoData(t *testing.T) {
+	batch := wire.AppendBytes(AppendUser(nil, "admin"), AppendCreateSlotTable(nil, slot.NewFullSet()))
+	require.False(t, CanStoreData(batch))
+	require.True(t, CanStoreData(wire.AppendBytes(batch, AppendCommand(nil, newSet("key", "value", 0)))))
 }

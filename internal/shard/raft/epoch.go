@@ -53,10 +53,10 @@ func (n *localNode) IsLogObsolete() bool {
 // GetLastPosition returns the position of the last entry of the log.
 func (c *Core) GetLastPosition() Position { return c.log.getLastPosition() }
 
-// HasUnappliedCommands reports whether an entry after the applied index holds commands.
-func (c *Core) HasUnappliedCommands() bool {
+// HasUnappliedCommands reports whether an entry after the applied index holds commands that isMatch accepts.
+func (c *Core) HasUnappliedCommands(isMatch func(data []byte) bool) bool {
 	for index := c.log.applied + 1; index <= c.log.getLastIndex(); index++ {
-		if c.log.getEntry(index).Type == EntryCommands {
+		if entry := c.log.getEntry(index); entry.Type == EntryCommands && isMatch(entry.Data) {
 			return true
 		}
 	}

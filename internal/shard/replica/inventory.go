@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -113,5 +114,5 @@ func (r *Replica) listDigests() (digests []EntryDigest) {
 }
 
 func (r *Replica) hasData() bool {
-	return r.state.CountKeys()+r.state.CountRequestIDs() > 0 || r.core.HasUnappliedCommands() || r.receiver.current != nil
+	return r.state.CountKeys()+r.state.CountRequestIDs() > 0 || r.core.HasUnappliedCommands(kv.CanStoreData) || r.receiver.current != nil
 }
