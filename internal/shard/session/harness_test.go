@@ -41,6 +41,8 @@ type proposal struct {
 
 // harness is the Replica, Host and Connection of one session. It starts as a leader that holds a lease.
 type harness struct {
+	// slotOwner is the address of another shard that has every slot, or empty.
+	slotOwner       string
 	EffectsProposer // nil: the simulator runs programs on real replicas
 	SlotOwner       // nil: the simulator moves slots between real replicas
 
@@ -119,9 +121,9 @@ func (h *harness) ProposeWrite(write *writepolicy.Write, waiter replica.WriteWai
 
 func (h *harness) GetTimeSinceProgress() time.Duration { return h.now.Sub(h.progressTime) }
 
-func (h *harness) Now() clock.Instant     { return h.now }
-func (*harness) FindSlotOwner(int) string { return "" }
-func (*harness) GuessLeader() string      { return "peer:1" }
+func (h *harness) Now() clock.Instant       { return h.now }
+func (h *harness) FindSlotOwner(int) string { return h.slotOwner }
+func (*harness) GuessLeader() string        { return "peer:1" }
 
 func (h *harness) GetConditions() writepolicy.Conditions { return writepolicy.Conditions{Now: h.now} }
 
@@ -192,3 +194,5 @@ func (h *harness) expectReplies(expectedPrefixes ...string) {
 	h.output = nil
 	require.True(h.t, slices.EqualFunc(actual, expectedPrefixes, strings.HasPrefix), "expected %q, actual %q", expectedPrefixes, actual)
 }
+
+func (*harness) IsSlotChanging(int) bool { return false }

@@ -168,6 +168,17 @@ func TestKeylessReadDoesNotChangeTheRefusalOfItsPipeline(t *testing.T) {
 	h.expectReplies("-MOVED", "-CLUSTERDOWN", "-MOVED")
 }
 
+func TestKeylessReadIsNotRedirectedToTheOwnerOfSlotZero(t *testing.T) {
+	h := newHarness(t)
+	h.session.group.RequiresSlotTable, h.slotOwner = true, "other-shard:1"
+	h.changeRoute(replica.Route{Term: 2})
+	h.sendPipeline("W")
+	h.session.QueueRead(&Command{IsKeyless: true, AppendRead: getCommand.AppendRead}, resp.Version2, 0, nil)
+	h.changeRoute(replica.Route{Leader: 2, Term: 2})
+	h.sendPipeline("W")
+	h.expectReplies("-MOVED", "-CLUSTERDOWN", "-MOVED")
+}
+
 func TestReadOfARefusedKeyIsHeldDuringAHandover(t *testing.T) {
 	h := startFollower(t, Library{})
 	h.sendPipeline("WR")

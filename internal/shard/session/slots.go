@@ -49,7 +49,7 @@ func (s *Session) MustQueueForOtherShard(number int, isWrite bool) bool {
 func (s *Session) holdOrRefuseSlot() bool {
 	g, r := s.group, s.queue.head
 	switch isChanging, owner := g.Replica.IsSlotChanging(r.slot), g.Host.FindSlotOwner(r.slot); {
-	case !isChanging && owner != "":
+	case !isChanging && owner != "" && !r.command.IsKeyless: // The owner would answer for another shard.
 		s.redirectHead(owner)
 	case !g.isLeader() && (!isChanging || !r.acceptsFollower): // The leader's table may be newer.
 		return s.redirectOrHold()
